@@ -130,7 +130,7 @@ impl PageCache {
                 outbox.answer(caller, Outcome::TurnedAway(since));
             }
             Action::Lock { ref key, ref want, .. }
-                if reads_beside_writers(key, want, page, locks) =>
+                if want.outwaits_ended || reads_beside_writers(key, want, page, locks) =>
             {
                 admitted = locks.admit_read(operation, outbox);
             }

@@ -2,7 +2,7 @@
 //! with the page, and an eviction from the cluster wipes it everywhere.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
@@ -79,6 +79,19 @@ impl Held {
 
     fn writers_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
         self.rows_in(range).flat_map(RowLocks::writers).chain(self.gaps_in(range))
+    }
+
+    /// Those whose releases or installs will come.
+    fn holders_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Holder> {
+        self.rows_in(range).flat_map(RowLocks::granted).chain(self.gaps_in(range))
+    }
+
+    fn keeps_waiting(&self, reader: &Reader, transaction: TransactionId) -> bool {
+        let is_own = |holder: &Holder| holder.transaction == transaction;
+        match reader.sight {
+            Sight::EndedBefore(..) => self.holders_in(&reader.range).any(is_own),
+            _ => self.writers_in(&reader.range).any(is_own),
+        }
     }
 
     fn gap_at(&self, key: &[u8]) -> Option<&Holder> {
@@ -451,7 +464,7 @@ impl LockTable {
         }
         let locks = &self.locks;
         let mut unblocked = unblock(&mut self.readers, transaction, |reader| {
-            !locks.writers_in(&reader.range).any(|holder| holder.transaction == transaction)
+            !locks.keeps_waiting(reader, transaction)
         });
         if gap.is_some() {
             let is_lock = |it: &mut Operation| matches!(it.action, Action::Lock { .. });
@@ -570,6 +583,7 @@ impl LockTable {
 
     /// The same for an [`Action::LockFirst`], which must not pass over a row whose insert or update
     /// has been acknowledged. But it waits for no one who only takes rows, or a busy queue would stand still.
+    /// The exception is a taker that may have learnt of their ends.
     pub fn admit_taker(
         &mut self,
         operation: Operation,
@@ -577,6 +591,11 @@ impl LockTable {
         outbox: &mut Outbox,
     ) -> Option<Operation> {
         let passed = self.passed_by(&operation, page);
+        if let Action::LockFirst { outwaits_ended: true, .. } = operation.action {
+            let holders =
+                BTreeSet::from_iter(self.locks.holders_in(&passed).map(|it| it.transaction));
+            return self.admit(operation, |it| holders.contains(&it.transaction), outbox);
+        }
         let matters = |holder: &Holder| !holder.only_takes && holder.mode != LockMode::Delete;
         if self.locks.writers_in(&passed).any(matters) {
             return self.admit(operation, matters, outbox);
@@ -586,7 +605,9 @@ impl LockTable {
 
     /// The keys that an [`Action::LockFirst`] would look at before the last row that it takes.
     fn passed_by(&mut self, operation: &Operation, page: &Page) -> KeyRange {
-        let Action::LockFirst { range, mode, count } = &operation.action else { unreachable!() };
+        let Action::LockFirst { range, mode, count, .. } = &operation.action else {
+            unreachable!()
+        };
         let last = self.free_rows(range, *mode, page).nth(*count as usize - 1);
         let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
         KeyRange { start: range.start.clone(), end }
@@ -690,6 +711,9 @@ impl LockTable {
             it.transaction != reader && matters(it)
         };
         let writers = match self.hoards.keys_of_others(reader) {
+            _ if matches!(sight, Sight::EndedBefore(..)) => {
+                probe(self.locks.holders_in(&range).filter(matters), page, sight, outbox)
+            }
             Some(keys) => {
                 let rows = keys.range(&range).filter_map(|(key, ())| self.locks.rows.get(key));
                 let writers = rows.flat_map(RowLocks::writers).chain(self.locks.gaps_in(&range));
@@ -897,7 +921,7 @@ fn probe<'a>(
     writers.dedup_by_key(|&mut (transaction, _)| transaction);
     // A lock may belong to a brief writer itself, and two of those must not wait for each
     // other.
-    let asks_all = matches!(sight, Sight::KnownBefore(..));
+    let asks_all = matches!(sight, Sight::KnownBefore(..) | Sight::EndedBefore(..));
     for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
         outbox.send(transaction.node, Message::Probe(Probe { transaction, page, sight }));
     }

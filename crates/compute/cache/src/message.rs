@@ -94,6 +94,8 @@ pub enum Action {
         range: KeyRange,
         mode: LockMode,
         count: u32,
+        /// See [`Want::outwaits_ended`].
+        outwaits_ended: bool,
     },
     /// Ends the wait of a `Lock`, if it is waiting when this arrives.
     Cancel {
@@ -400,6 +402,12 @@ impl Operation {
             }
             Action::Scan { range, snapshot: through, .. }
             | Action::Validate { range, through, .. } => (range.clone(), Sight::Through(*through)),
+            Action::Lock { key, want: Want { outwaits_ended: true, .. }, .. } => {
+                (KeyRange::only(key.clone()), Sight::EndedBefore(self.transaction, self.ticket))
+            }
+            Action::LockFirst { range, outwaits_ended: true, .. } => {
+                (range.clone(), Sight::EndedBefore(self.transaction, self.ticket))
+            }
             Action::Lock { key, .. } => {
                 (KeyRange::only(key.clone()), Sight::KnownBefore(self.transaction, self.ticket))
             }
@@ -458,6 +466,8 @@ pub struct Want {
     /// For one that asks again after an eviction, or a wait for another row: only the row that had the key at this time will do.
     pub incumbent_at: Option<Timestamp>,
     pub handover: Handover,
+    /// It first waits for the releases of those holders that have ended, or whose commits are being logged.
+    pub outwaits_ended: bool,
 }
 
 /// An exclusive reservation's part in a handover (`compute/node/src/transactions/handover.rs`).
@@ -482,6 +492,7 @@ impl Want {
             writer: None,
             incumbent_at: None,
             handover: Handover::None,
+            outwaits_ended: false,
         }
     }
 
@@ -603,6 +614,8 @@ pub enum Sight {
     KnownBefore(TransactionId, Ticket),
     /// Those that had asked for their timestamp when this operation arrived.
     StampedBefore(TransactionId, Ticket),
+    /// `KnownBefore`, and rollbacks too. It is about all their locks, and not only those that write.
+    EndedBefore(TransactionId, Ticket),
 }
 
 impl Sight {

@@ -32,7 +32,7 @@ impl Pool {
         let Contents { page, locks, .. } = &mut self.owned[index].contents;
 
         let caller = operation.caller();
-        let Action::LockFirst { range, mode, count } = &mut operation.action else {
+        let Action::LockFirst { range, mode, count, .. } = &mut operation.action else {
             unreachable!()
         };
         let rows = locks.lock_first(caller, range, *mode, *count, page);

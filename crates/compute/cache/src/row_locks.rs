@@ -314,6 +314,14 @@ impl RowLocks {
         }
     }
 
+    /// Without stand-ins and the nominee, which may go with no release.
+    pub fn granted(&self) -> impl Iterator<Item = &Holder> {
+        let nominee = self.nominee.as_ref().map(|it| it.waiter.operation.transaction);
+        self.holders
+            .iter()
+            .filter(move |it| it.intent_of.is_none() && Some(it.transaction) != nominee)
+    }
+
     /// Those whose installs will come.
     pub fn writers(&self) -> impl Iterator<Item = &Holder> {
         self.holders.iter().filter(|holder| holder.mode.writes() && holder.intent_of.is_none())

@@ -182,7 +182,7 @@ pub enum Request {
     Commit(Commit),
     /// A transaction's last request, whether it has committed, failed or neither. It gives up its
     /// locks, and waits until their owners have, so that no one who is told of its end and then asks
-    /// without waiting finds them taken. It waits a second at most. The reply is `Released`.
+    /// without waiting finds them taken. The reply is `Released`.
     LetGo,
 }
 
@@ -356,6 +356,8 @@ pub enum WaitPolicy {
     /// For an insert: rather than wait for those who have only locked a row that is there, the
     /// request is refused.
     UnlessTaken,
+    /// `Peek`, once those holders have let go whose end anyone may have heard of. It asks each holder.
+    Probe,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -207,7 +207,9 @@ impl AdvisoryLocks {
         let locking = async {
             match needs_holder {
                 true => self.lock_in_holder(transaction, &key, mode, wait).await,
-                false => Ok(transaction.latest_view().lock(&key, mode, wait).await?.is_some()),
+                false => {
+                    Ok(transaction.latest_view().lock_for_client(&key, mode, wait).await?.is_some())
+                }
             }
         };
         let outcome = locking.await;
@@ -245,7 +247,7 @@ impl AdvisoryLocks {
             }
         };
         self.activity.lock().lock_holder = Some(holder.id());
-        let locked = holder.view().lock(key, mode, wait).await;
+        let locked = holder.view().lock_for_client(key, mode, wait).await;
         let forgotten = holder.forget_unless_locked(key).await;
         let is_locked = locked?.is_some();
         forgotten?;

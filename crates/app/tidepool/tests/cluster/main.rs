@@ -54,6 +54,7 @@ mod leftovers;
 mod links;
 mod lists_of_stores;
 mod live_trees;
+mod lock_ends;
 mod meanings;
 mod migrations;
 mod monitoring;
@@ -113,6 +114,11 @@ const TIDEPOOL: &str = match option_env!("TIDEPOOL_UNDER_TEST") {
 /// `arguments` are for `tidepool up`.
 fn start(arguments: &str) -> Cluster {
     Cluster::start(TIDEPOOL, &words(arguments))
+}
+
+/// A node that is paused for a second or so is not evicted.
+fn start_patient(arguments: &str) -> Cluster {
+    Cluster::start_in(&[("TIDEPOOL_TOLERATED_SILENCE_MS", "1500")], TIDEPOOL, &words(arguments))
 }
 
 fn start_with_bank(arguments: &str, accounts: u32) -> Cluster {

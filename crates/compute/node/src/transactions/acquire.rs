@@ -470,9 +470,10 @@ impl Transaction {
         mode: LockMode,
         policy: WaitPolicy,
     ) {
+        let outwaits_ended = policy == WaitPolicy::Probe;
         let (premise, policy) = match policy {
             WaitPolicy::UnlessTaken => (Premise::FetchUnlessTaken, WaitPolicy::Wait),
-            WaitPolicy::Peek => (Premise::Peek, WaitPolicy::Skip),
+            WaitPolicy::Peek | WaitPolicy::Probe => (Premise::Peek, WaitPolicy::Skip),
 
             _ => (Premise::Fetch, policy),
         };
@@ -483,7 +484,7 @@ impl Transaction {
         let items = rows.into_iter().map(|row| {
             let mut item = Item::new(row, mode, premise.clone(), false);
 
-            item.want.writer = writer;
+            (item.want.writer, item.want.outwaits_ended) = (writer, outwaits_ended);
             item
         });
         self.acquire(shard, Purpose::Lock, items.collect(), policy);

@@ -424,7 +424,7 @@ impl Transaction {
         let mut unseen = Vec::new();
         if !self.held.is_empty() {
             for (index, write) in committing.writes.iter().enumerate() {
-                let is_passed = |held: Held| self.parting.has_taken || held.is_for_deleting();
+                let is_passed = |held: Held| self.queue.is_some() || held.is_for_deleting();
                 if self.held.remove(&write.row).is_some_and(is_passed)
                     && write.change != Change::Delete
                 {
@@ -578,7 +578,8 @@ impl Transaction {
                 shard.cache.clear(probe)
             }
             Sight::Through(last) if committing.timestamp <= last => {}
-            Sight::KnownBefore(..) if committing.stage >= Stage::Logging => {}
+            Sight::KnownBefore(..) | Sight::EndedBefore(..)
+                if committing.stage >= Stage::Logging => {}
             Sight::StampedBefore(..) => {}
             _ => shard.cache.clear(probe),
         }

@@ -108,6 +108,8 @@ pub struct Transaction {
     pub handover: handover::Handover,
     pub chains: following::Chains,
     pub parting: parting::Parting,
+    /// The last from whose head it has taken rows.
+    pub queue: Option<queue::Queue>,
     pub early: Option<Early>,
     pub early_draw: Option<drawing::EarlyDraw>,
     pub drawn: Option<drawn_keys::DrawnValue>,
@@ -158,6 +160,7 @@ impl Transaction {
             handover: Default::default(),
             chains: Default::default(),
             parting: Default::default(),
+            queue: None,
             early: None,
             early_draw: None,
             drawn: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_btree::Horizon;
-use tidepool_cache::{Probe, Ticket, Wait};
+use tidepool_cache::{Probe, Sight, Ticket, Wait};
 use tidepool_protocol::{Dispensed, EngineError, Reply, Request, RowKey, SchemaVersion, TableLock};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
@@ -305,6 +305,12 @@ impl Transactions {
     }
 
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
+        // Its releases are on their way, and an answer could overtake them.
+        if matches!(probe.sight, Sight::EndedBefore(..))
+            && self.get(probe.transaction.number).is_none_or(Transaction::has_let_go)
+        {
+            return;
+        }
         match self.get_mut(probe.transaction.number) {
             Some(transaction) => transaction.handle_probe(shard, probe),
             // One that is gone has nothing left to install.
@@ -326,7 +332,11 @@ impl Transactions {
                 }
                 let mut inside =
                     self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
-                if inside.is_empty() || !wait {
+                // The closer may have been given a row of theirs already.
+                let are_ending = inside
+                    .iter()
+                    .all(|&it| self.get(it).is_some_and(Transaction::may_have_committed));
+                if inside.is_empty() || !wait && !are_ending {
                     let is_empty = std::mem::take(&mut inside).is_empty();
                     let closed = TableLockMessage::Closed { closer: number, ticket, is_empty };
                     shard.send(from, Message::TableLock(closed));
@@ -448,7 +458,8 @@ impl Transactions {
             |it| it.drawn.as_ref().is_some_and(|drawn| drawn.is_overdue(now)),
             |it| it.forget_drawn_value(shard),
         );
-        self.with_each(|it| it.has_parted_for_too_long(now), |it| it.stop_parting(shard));
+        let patience = shard.config.patience;
+        self.with_each(|it| it.has_parted_for_too_long(now, patience), |it| it.stop_parting(shard));
         self.with_each(
             |it| it.has_stalled(now, lock_patience),
             |transaction| {

@@ -15,7 +15,7 @@ use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
 
 /// A page may take this many times as long as a recovery.
-const PAGE_PATIENCE_FACTOR: u32 = 3;
+pub const PAGE_PATIENCE_FACTOR: u32 = 3;
 /// Soundings are this many to a page's patience.
 const SOUNDINGS: u32 = 10;
 /// A request that can't be stopped within this time takes its transaction with it. It is longer than

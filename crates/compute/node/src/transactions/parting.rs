@@ -18,10 +18,9 @@ use tidepool_cache::{Action, Location, Locks, Ticket};
 use tidepool_protocol::{EngineError, Reply, RowKey};
 
 use crate::services::Services;
+use crate::transactions::commit::Stage;
+use crate::transactions::overdue::PAGE_PATIENCE_FACTOR;
 use crate::transactions::{Transaction, Work, ticket_at};
-
-/// The outcome is settled, so a dead owner must not keep it from the client. Its locks die with it.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Parting {
@@ -30,8 +29,6 @@ pub struct Parting {
     /// Their tickets, once they are under way. A commit that outlasts its client takes later ones.
     tickets: Option<Range<Ticket>>,
     outstanding: usize,
-    /// Whether it has taken rows from the head of a queue.
-    pub has_taken: bool,
 }
 
 impl Parting {
@@ -77,9 +74,8 @@ impl Transaction {
         let first = self.take_tickets(releases.len());
         self.parting.tickets = Some(first..ticket_at(first, releases.len()));
         self.parting.outstanding += releases.len();
-        // During a recovery no one is given an answer about any lock, and an evicted shard hears no more.
-        if self.parting.outstanding == 0 || !shard.standing.is_open() || shard.standing.is_abandoned
-        {
+        // An evicted shard hears no more.
+        if self.parting.outstanding == 0 || shard.standing.is_abandoned {
             return self.stop_parting(shard);
         }
         for (index, (RowKey { tree, key }, location, locks)) in releases.into_iter().enumerate() {
@@ -97,8 +93,19 @@ impl Transaction {
         }
     }
 
-    pub fn has_parted_for_too_long(&self, now: Moment) -> bool {
-        self.parting.outstanding > 0 && self.asked_at.is_some_and(|at| now - at > PATIENCE)
+    /// The outcome is settled, so a page that can't be reached must not keep it from the client for ever.
+    pub fn has_parted_for_too_long(&self, now: Moment, patience: Duration) -> bool {
+        let limit = patience * PAGE_PATIENCE_FACTOR;
+        self.parting.outstanding > 0 && self.asked_at.is_some_and(|at| now - at > limit)
+    }
+
+    /// Whether it is over, and has sent the releases of all its locks.
+    pub fn has_let_go(&self) -> bool {
+        self.failure.is_some() && self.held.is_empty() && matches!(self.work, Work::Idle)
+    }
+
+    pub fn may_have_committed(&self) -> bool {
+        matches!(&self.work, Work::Committing(it) if it.stage >= Stage::Forwarded)
     }
 
     /// Also for a new era, in which none of the old locks stands.

@@ -10,6 +10,13 @@ use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work};
 
+#[derive(Clone, Copy)]
+pub struct Queue {
+    tree: TreeId,
+    /// Whether the transaction had read or locked anything before, and so may have learnt that another has ended.
+    has_learnt: bool,
+}
+
 pub struct Taking {
     ticket: Ticket,
     tree: TreeId,
@@ -35,9 +42,13 @@ impl Transaction {
         count: u32,
     ) {
         let ticket = self.take_tickets(1);
-        self.parting.has_taken = true;
+        let has_learnt = match self.queue {
+            Some(queue) if queue.tree == tree => queue.has_learnt,
+            _ => self.extent() > 0 || !self.held.is_empty(),
+        };
+        self.queue = Some(Queue { tree, has_learnt });
         self.work = Work::Taking(Taking { ticket, tree, range: range.clone(), mode, count });
-        let action = Action::LockFirst { range, mode, count };
+        let action = Action::LockFirst { range, mode, count, outwaits_ended: has_learnt };
         shard.cache.submit(self.id, ticket, tree, None, action);
     }
 

@@ -398,7 +398,7 @@ impl Database {
                 let after = |row: &RowKey| KeyRange { start: row.key.successor(), ..range.clone() };
                 Reply::Scanned { rows, rest: taken.last().map(after) }
             }
-            Request::Lock { rows, mode, wait: WaitPolicy::Peek } => {
+            Request::Lock { rows, mode, wait: WaitPolicy::Peek | WaitPolicy::Probe } => {
                 Reply::Locked(rows.iter().map(|row| self.peek(id, row, *mode)).collect())
             }
             Request::Lock { rows, mode, wait } => {

@@ -1,11 +1,42 @@
-//! SKIP LOCKED, without a round trip for each row that is skipped.
+//! NOWAIT, and SKIP LOCKED without a round trip for each row that is skipped.
 
 use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId};
 
-use super::{Isolation, Result, View};
-use crate::{LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
+use super::{Isolation, Locked, Result, View};
+use crate::{EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
 impl View {
+    /// [`Self::lock`], where the client will learn that the key was busy. A transaction's locks end together, so one
+    /// whose release is only on its way does not count.
+    pub async fn lock_for_client(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<Locked>> {
+        match self.lock(row, mode, wait).await {
+            Ok(None) | Err(EngineError::WouldWait) => {}
+            outcome => return outcome,
+        }
+        match Box::pin(self.probe(vec![row.clone()], mode)).await?[0] {
+            None if wait == WaitPolicy::Fail => return Err(EngineError::WouldWait),
+            None => return Ok(None),
+            Some(_) => {}
+        }
+        Box::pin(self.lock(row, mode, wait)).await
+    }
+
+    async fn probe(&self, rows: Vec<RowKey>, mode: LockMode) -> Result<Vec<Option<LockedRow>>> {
+        match self
+            .transaction()
+            .request(Request::Lock { rows, mode, wait: WaitPolicy::Probe })
+            .await?
+        {
+            Reply::Locked(answers) => Ok(answers),
+            reply => unreachable!("{reply:?} to a lock"),
+        }
+    }
+
     /// Whether [`Self::lock_first`] sees all that this view could: the newest rows, and none of the
     /// transaction's own.
     pub fn may_lock_first(&self, tree: TreeId) -> bool {
@@ -67,9 +98,7 @@ impl View {
         transaction.wait_for_batches(0).await?;
         let is_own: Vec<_> =
             rows.iter().map(|row| transaction.state().buffer.find(row).is_some()).collect();
-        let reply =
-            transaction.request(Request::Lock { rows, mode, wait: WaitPolicy::Peek }).await?;
-        let Reply::Locked(answers) = reply else { unreachable!("{reply:?} to a lock") };
+        let answers = self.probe(rows, mode).await?;
         Ok(answers
             .into_iter()
             .zip(is_own)

@@ -487,7 +487,7 @@ pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {
 }
 
 async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Option<Locked>> {
-    run.view().lock(at, target.mode, target.wait).await.map_err(|error| match error {
+    run.view().lock_for_client(at, target.mode, target.wait).await.map_err(|error| match error {
         EngineError::WouldWait => {
             let name = &target.of.table.name;
             sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{name}\"")

@@ -117,7 +117,7 @@ impl<'p> QueueScan<'p> {
         if locked.is_none() {
             // The lock may be that of an acknowledged commit, which a read waits for.
             run.view().transaction().latest_view().get_alone(at).await?;
-            locked = run.view().lock(at, self.mode, WaitPolicy::Skip).await?;
+            locked = run.view().lock_for_client(at, self.mode, WaitPolicy::Skip).await?;
         }
         let Some(locked) = locked else { return Ok(None) };
         // If the statement has taken a snapshot since it began, the row must be in it.
