@@ -127,7 +127,7 @@ impl PageCache {
             Action::Lock { ref key, want: Want { incumbent_at: Some(since), .. }, .. }
                 if locks.may_have_left(key, since, page) =>
             {
-                outbox.answer(caller, Outcome::TurnedAway(since));
+                outbox.answer(caller, Outcome::TooLate(since));
             }
             Action::Lock { ref key, ref want, .. }
                 if want.outwaits_ended || reads_beside_writers(key, want, page, locks) =>

@@ -584,6 +584,8 @@ pub enum Outcome {
     Cut(Vec<tidepool_protocol::Span>),
     /// `Granted`, for the first keys of a `LockMany`. One that is `None` has an answer of its own.
     GrantedMany(Vec<Option<LockedRow>>),
+    /// `TurnedAway`, to one that has only just arrived: see [`Want::incumbent_at`].
+    TooLate(Timestamp),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

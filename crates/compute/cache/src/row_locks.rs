@@ -466,7 +466,7 @@ impl RowLocks {
 
 /// For a request that finds a deleter in its way as it arrives.
 pub fn refusal_of(want: &Want) -> Outcome {
-    want.incumbent_at.map_or(Outcome::Refused, Outcome::TurnedAway)
+    want.incumbent_at.map_or(Outcome::Refused, Outcome::TooLate)
 }
 
 pub fn committed(key: &Key, leaf: &Leaf) -> LockedRow {

@@ -23,7 +23,7 @@ impl RowKey {
     pub const DELETED: u8 = 2;
     /// The mark of a row that has stayed, but has given up a key of a unique index.
     pub const RENAMED: u8 = 3;
-    /// A row has moved to the key, and was not inserted there.
+    /// A row has moved to the key with the unique keys that it had before that transaction.
     pub const ARRIVED: u8 = 4;
     /// The row was updated under a lock that keeps key shares out, so those must heed the new version.
     pub const SEIZED: u8 = 5;
@@ -226,8 +226,8 @@ pub enum Reply {
 pub struct Awaited {
     pub row: RowKey,
     pub since: Timestamp,
-    /// The wait was for an earlier row of the same request.
-    pub is_behind: bool,
+    /// The wait was for this earlier row of the same request instead.
+    pub behind: Option<RowKey>,
 }
 
 #[derive(Clone, Debug)]

@@ -7,8 +7,8 @@ use std::task::{Context, Poll, Waker};
 
 use tidepool_base::{Amount, Edit, Field, Guard, Increment, KeyRange, Row, TreeId};
 use tidepool_txn::{
-    EngineError, Increments, Isolation, LockMode, MemoryEngine, RowKey, Transaction, View,
-    WaitPolicy,
+    EngineError, Increments, Isolation, LockMode, MemoryEngine, RowKey, TableLock, TableLockMode,
+    Transaction, View, WaitPolicy,
 };
 
 const TREE: TreeId = TreeId(2000);
@@ -197,6 +197,32 @@ fn repeatable_read_refuses_the_second_writer_and_serializable_refuses_write_skew
         now(first.commit()).unwrap();
         assert_eq!(now(update(&third, 1, 1)), Err(EngineError::ConcurrentUpdate));
         assert_eq!(now(second.commit()), skew);
+    }
+}
+
+#[test]
+fn a_forecast_is_withdrawn_if_ddl_has_come_during_its_wait() {
+    for has_ddl in [false, true] {
+        let engine = bank();
+        let (holder, waiter, hot) = (begin(&engine), speculating(&engine), key(1));
+        now(update(&holder, 1, 1)).unwrap();
+        let view = waiter.view();
+        let mut waiting = pin!(view.lock_incumbent(&hot, LockMode::NoKeyUpdate, Some(add(1))));
+        assert_eq!(attempt(waiting.as_mut()), None);
+        if has_ddl {
+            now(holder.hold_table_lock(
+                TableLock { space: 0, id: 1 },
+                TableLockMode::Exclusive,
+                true,
+            ))
+            .unwrap();
+        }
+        now(holder.commit()).unwrap();
+        now(waiting).unwrap().unwrap();
+        // Only a forecast that still stands is left to be withdrawn now.
+        let before = engine.requests();
+        now(waiter.make_final()).unwrap();
+        assert_eq!(engine.requests() - before, u64::from(!has_ddl));
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tidepool_testbed::rows;
+use tidepool_testbed::{Cluster, rows};
 
-use crate::{start, start_patient};
+use crate::{TIDEPOOL, start, words};
 
 const TAKE: &str = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
 
@@ -43,7 +43,9 @@ fn the_next_holder_of_a_row_meets_no_lock_of_the_last() {
 
 #[test]
 fn an_end_is_not_acknowledged_while_a_paused_owner_has_its_locks() {
-    let cluster = start_patient("--nodes 2 --threads 1 --placement operations");
+    let arguments = words("--nodes 2 --threads 1 --placement operations");
+    let cluster =
+        Cluster::start_in(&[("TIDEPOOL_TOLERATED_SILENCE_MS", "1500")], TIDEPOOL, &arguments);
     let mut holder = cluster.connect(0);
     let for_each_table =
         |sql: &str| String::from_iter((0..16).map(|it| sql.replace('#', &it.to_string())));

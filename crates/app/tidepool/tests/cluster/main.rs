@@ -116,11 +116,6 @@ fn start(arguments: &str) -> Cluster {
     Cluster::start(TIDEPOOL, &words(arguments))
 }
 
-/// A node that is paused for a second or so is not evicted.
-fn start_patient(arguments: &str) -> Cluster {
-    Cluster::start_in(&[("TIDEPOOL_TOLERATED_SILENCE_MS", "1500")], TIDEPOOL, &words(arguments))
-}
-
 fn start_with_bank(arguments: &str, accounts: u32) -> Cluster {
     let cluster = start(arguments);
     succeed(&mut cluster.tidepool(&words(&format!("workload load --accounts {accounts}"))));

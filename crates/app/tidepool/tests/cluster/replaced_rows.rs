@@ -127,3 +127,24 @@ fn a_second_run_after_a_move_takes_no_other_row_by_a_unique_key() {
         }
     }
 }
+
+#[test]
+fn a_twin_that_moves_too_does_not_pass_for_the_awaited_row() {
+    let cluster = start("--nodes 2 --threads 1");
+    let [mut holder, mut waiter, mut third] = [0, 1, 0].map(|node| connect(&cluster, node));
+    let tables = "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, balance int);
+        INSERT INTO t VALUES (1, 'x', 0), (2, 'y', 0)";
+    for takeover in [
+        "UPDATE t SET id = 12, code = 'x' WHERE id = 2",
+        "UPDATE t SET code = 'x' WHERE id = 2; UPDATE t SET id = 12 WHERE id = 2",
+        "UPDATE t SET id = 3, code = 'x' WHERE id = 2; UPDATE t SET id = 12 WHERE id = 3",
+        "INSERT INTO t VALUES (3, 'x', 0); UPDATE t SET id = 12 WHERE id = 3",
+    ] {
+        holder.query(tables).lines();
+        holder.query("BEGIN; UPDATE t SET id = 11, code = 'old' WHERE id = 1").lines();
+        waiter.query("UPDATE t SET balance = balance + 100 WHERE code = 'x'").send();
+        await_waiters(&mut third, 1);
+        holder.query(&format!("{takeover}; COMMIT")).lines();
+        assert_eq!(waiter.lines(), ["ERROR 40001"], "{takeover}");
+    }
+}

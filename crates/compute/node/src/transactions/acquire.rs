@@ -59,8 +59,8 @@ pub struct Item {
     pub is_mark: bool,
     /// See [`Awaited::since`].
     since: Option<Timestamp>,
-    /// See [`Awaited::is_behind`].
-    is_behind: bool,
+    /// The last earlier item that was waited for: see [`Awaited::behind`].
+    behind: Option<u32>,
     /// Whether its owner has answered [`Outcome::TurnedAway`].
     is_turned_away: bool,
     state: State,
@@ -80,7 +80,7 @@ impl Item {
             row,
             want: Want { is_brief, ..Want::new(mode, premise) },
             since: None,
-            is_behind: false,
+            behind: None,
             is_turned_away: false,
             gap: None,
             is_mark: false,
@@ -206,7 +206,7 @@ impl Acquisition {
     fn prepare_to_wait(&mut self, busy: usize) {
         for index in busy + 1..self.items.len() {
             let item = &mut self.items[index];
-            item.is_behind = true;
+            item.behind = Some(busy as u32);
             let changed = match item.state {
                 State::Granted { fetched: Some(LockedRow { row: Some(_), changed }), .. } => {
                     Some(changed)
@@ -223,12 +223,12 @@ impl Acquisition {
 
     fn awaited(&self) -> Vec<Awaited> {
         let awaited = |item: &Item| {
-            let (since, is_behind) = (item.since?, item.is_behind);
-            Some(Awaited { row: item.row.clone(), since, is_behind })
+            let behind = item.behind.map(|earlier| self.items[earlier as usize].row.clone());
+            Some(Awaited { row: item.row.clone(), since: item.since?, behind })
         };
         self.items
             .iter()
-            .filter(|it| it.is_turned_away || it.is_behind)
+            .filter(|it| it.is_turned_away || it.behind.is_some())
             .filter_map(awaited)
             .collect()
     }
@@ -270,9 +270,10 @@ impl Acquisition {
     }
 
     /// Whether it holds a key that has no row, though it wanted one. PostgreSQL would have locked nothing
-    /// there. To wait with it could keep the holder of a later row from inserting it.
-    fn is_behind_absent_row(&self) -> bool {
-        self.items.iter().take_while(|item| item.grant().is_some()).any(|item| {
+    /// there. To wait with it could keep the holder of a later row from inserting it. And to ask for it again after a wait
+    /// could bring a row that is newer than the statement.
+    fn has_absent_row(&self) -> bool {
+        self.items.iter().any(|item| {
             matches!(item.want.premise, Premise::Incumbent | Premise::Successor { .. })
                 && matches!(
                     item.state,
@@ -332,7 +333,6 @@ impl Acquisition {
         let item = &mut self.items[index];
         if matches!(item.state, State::Unasked) {
             item.state = State::Asked { waits };
-            item.is_behind &= !waits;
             self.began.get_or_insert(shard.stamps.guess());
             self.outstanding += 1;
             if waits {
@@ -543,6 +543,7 @@ impl Transaction {
             // It has lost its place in the queue, and perhaps the answer that turned it away.
             if matches!(item.state, State::Asked { waits: true }) && item.want.lacks_snapshot() {
                 undone.keep_to_incumbent(index, Timestamp::ZERO);
+                undone.items[index].behind = None;
             }
         }
         let Acquisition { purpose, items, policy, stop, began, .. } = undone;
@@ -611,6 +612,12 @@ impl Transaction {
         if let Outcome::HandedOver(predecessor) = outcome {
             acquisition.predecessor = Some(predecessor);
         }
+        let item = &mut acquisition.items[index];
+        if matches!(item.state, State::Asked { waits: true })
+            && !matches!(outcome, Outcome::TooLate(_))
+        {
+            item.behind = None;
+        }
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.premise {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
@@ -665,7 +672,7 @@ impl Transaction {
                 acquisition.note_incumbent(index, changed);
                 State::Busy
             }
-            Outcome::TurnedAway(since) => {
+            Outcome::TurnedAway(since) | Outcome::TooLate(since) => {
                 acquisition.note_incumbent(index, since);
                 acquisition.items[index].is_turned_away = true;
                 acquisition.refuse();
@@ -703,7 +710,7 @@ impl Transaction {
         *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
         let (done, count) = (*done, items.len());
         let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
-        if done < count && acquisition.is_behind_absent_row() {
+        if done < count && acquisition.has_absent_row() {
             acquisition.refuse();
         }
         if let Purpose::Commit(Commit { schema: Some(premise), .. }) = &acquisition.purpose

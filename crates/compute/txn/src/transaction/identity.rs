@@ -20,7 +20,7 @@ fn marks_of(row: &RowKey) -> [RowKey; 2] {
 impl State {
     /// If so, it locks none of the tree's rows by a shortcut.
     pub(super) fn has_awaited_in(&self, tree: TreeId) -> bool {
-        self.awaited.iter().any(|it| it.row.tree == tree && !it.is_behind)
+        self.awaited.iter().any(|it| it.row.tree == tree && it.behind.is_none())
     }
 }
 
@@ -47,7 +47,14 @@ impl Transaction {
         }
     }
 
-    /// For a row that it has just moved to this key.
+    /// Whether the row at this locked key is a committed one that has kept its keys in all unique indexes.
+    pub fn has_kept_unique_keys(&self, row: &RowKey) -> bool {
+        let is_marked = |mark| self.has_marked(row, mark);
+        (self.inserted_row(row).is_none() || is_marked(RowKey::ARRIVED))
+            && ![RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED].into_iter().any(is_marked)
+    }
+
+    /// For such a row that it has just moved to this key.
     pub fn note_arrival(&self, row: &RowKey) {
         let buffer = &mut self.state().buffer;
         buffer.mark(buffer.position(row).expect("it was just written"), RowKey::ARRIVED);
@@ -68,7 +75,7 @@ impl Transaction {
     pub(super) fn note_turned_away(&self, reply: Reply) -> Reply {
         let Reply::TurnedAway(awaited) = reply else { return reply };
         let known = &mut self.state().awaited;
-        known.retain(|it| !it.is_behind);
+        known.retain(|it| it.behind.is_none());
         known.extend(awaited);
         Reply::Refused
     }
@@ -84,6 +91,17 @@ impl View {
         self.were_written(marks_of(row)).await
     }
 
+    /// Whether the snapshot's row at `from` is the one at `to`, given that both have had one key of a unique index.
+    /// That is so if both had it just before the same commit.
+    pub async fn has_moved_to(&self, from: &RowKey, to: &RowKey) -> Result<bool> {
+        let move_marks = [from.marked(RowKey::MOVED), to.marked(RowKey::ARRIVED)];
+        let others = [RowKey::DELETED, RowKey::RENAMED].map(|it| [from.marked(it), to.marked(it)]);
+        let marks = [&move_marks[..], others.as_flattened(), &[to.marked(RowKey::MOVED)]].concat();
+        let snapshot = self.snapshot().await?;
+        let written = self.transaction().last_written(marks).await?;
+        Ok(written[0] == written[1] && written[2..].iter().all(|&at| at <= snapshot))
+    }
+
     /// Whether a holder of FOR UPDATE has changed this locked row since the snapshot.
     pub async fn was_seized(&self, row: &RowKey) -> Result<bool> {
         Ok(self.were_written([row.marked(RowKey::SEIZED)]).await? == [true])
@@ -91,7 +109,7 @@ impl View {
 
     /// For a row that has moved. If the transaction runs again, no other row under this key passes for it.
     pub fn note_moved(&self, row: &RowKey) {
-        let awaited = |since| Awaited { row: row.clone(), since, is_behind: false };
+        let awaited = |since| Awaited { row: row.clone(), since, behind: None };
         let awaited = self.known_snapshot().map(awaited);
         self.transaction().state().awaited.extend(awaited);
     }
@@ -115,7 +133,7 @@ impl View {
         if transaction.is_rehearsing() {
             return Ok(None);
         }
-        let is_own = |it: &mut Awaited| it.row == *row && !it.is_behind;
+        let is_own = |it: &mut Awaited| it.row == *row && it.behind.is_none();
         let awaited = transaction.state().awaited.extract_if(.., is_own).min_by_key(|it| it.since);
         let (Some(Awaited { since, .. }), true) = (&awaited, self.has_snapshot()) else {
             return Ok(awaited);
@@ -157,7 +175,7 @@ impl View {
         let since = {
             let state = transaction.state();
             let awaited =
-                state.awaited.iter().filter(|it| it.row.tree == row.tree && !it.is_behind);
+                state.awaited.iter().filter(|it| it.row.tree == row.tree && it.behind.is_none());
             let is_another = awaited.clone().all(|it| it.row != *row);
             awaited.map(|it| it.since).min().filter(|_| is_another)
         };

@@ -533,8 +533,10 @@ impl Transaction {
         let fresh: SmallVec<[usize; 8]> =
             wanted.iter().map(|it: &Wanted| it.position).filter(was_free).collect();
         let is_locked = wanted.is_empty() || self.lock_assumed(Sequel::Lock(wanted)).await?;
-        // They are one statement's, so it has waited for all of them.
-        self.state().awaited.iter_mut().for_each(|it| it.is_behind &= !rows.contains(&it.row));
+        // They are one statement's, so a wait for one of them is a wait for all.
+        for awaited in self.state().awaited.iter_mut().filter(|it| rows.contains(&it.row)) {
+            awaited.behind.take_if(|earlier| rows.contains(earlier));
+        }
         Ok(is_locked && self.keep_first_locks(&fresh).await?)
     }
 
@@ -554,7 +556,7 @@ impl Transaction {
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
 
-        let is_wary = self.state().is_wary();
+        let (is_wary, schema_version) = (self.state().is_wary(), self.0.engine.schema_version());
         let reply = match is_wary {
             true => Box::pin(self.acquire_warily(needs)).await,
             false => self.request(Request::Acquire(needs)).await,
@@ -598,7 +600,14 @@ impl Transaction {
             let State { attempt, buffer, .. } = &mut *self.state();
             attempt.premises.slots.retain(|position| buffer.slots()[*position].premise.is_some());
         }
-        self.check_schema().map(|()| true)
+        let had_premise = self.state().attempt.premises.schema.is_some();
+        self.check_schema()?;
+        // Others may have taken its forecast before it heard of the grant, and gone on with older definitions than it will.
+        let has_forecast = self.state().attempt.premises.has_forecast;
+        if has_forecast && !had_premise && self.0.engine.schema_version() != schema_version {
+            self.leave_chains().await?;
+        }
+        Ok(true)
     }
 }
 

@@ -407,10 +407,7 @@ async fn may_have_changed_hands(
     let Some(found) = latest.get(&entry).await? else { return Ok(false) };
     let holder = RowKey { tree: at.tree, key: Index::table_key_of(&entry.key, &found)?.into() };
     let Some(row) = latest.get(&holder).await? else { return Ok(true) };
-    let marks = [RowKey::ARRIVED, RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED];
-    if view.were_written(marks.map(|mark| holder.marked(mark))).await?
-        != [true, false, false, false]
-    {
+    if !view.has_moved_to(at, &holder).await? {
         return Ok(true);
     }
     table.decode_row(&row, &mut new)?;

@@ -15,6 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{Cause, Obligation};
+use tidepool_txn::Source;
 use tidepool_types::{Result, SqlError, Value};
 
 use super::TableLayout;
@@ -193,9 +194,17 @@ impl Agenda {
     }
 
     async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
-        match self.check_all(host).await {
-            Err(error) if error.constraint.is_some() => self.check_only_in_turn(),
-            outcome => outcome?,
+        let violation = match self.check_all(host).await {
+            Err(error) if error.constraint.is_some() => error,
+            outcome => return outcome,
+        };
+        // Only the statement's own writes may mend it. One that is gone without any was of a parent that another row
+        // has replaced during the wait.
+        host.transaction().observe(Source::Anything).await?;
+        match Box::pin(self.check_all(host)).await {
+            Err(again) if again == violation => self.check_only_in_turn(),
+            Err(other) if other.constraint.is_none() => return Err(other),
+            _ => return Err(violation),
         }
         Ok(())
     }

@@ -381,9 +381,13 @@ impl TableWriter {
             }
             Some(key) => {
                 host.transaction().lock_newest(&at, LockMode::Delete).await?;
+                let mut unique = table.indexes.iter().filter(|index| index.unique).peekable();
+                let keeps_unique_keys = unique.peek().is_some()
+                    && !unique.any(|index| index.reads.iter().any(differs))
+                    && host.transaction().has_kept_unique_keys(&at);
                 Departure::Moved.write(host.transaction(), table, &at)?;
                 let key = Box::pin(self.claim_key(host, key, new)).await?;
-                if table.indexes.iter().any(|index| index.unique) {
+                if keeps_unique_keys {
                     host.transaction().note_arrival(&RowKey { tree: table.tree, key });
                 }
             }
