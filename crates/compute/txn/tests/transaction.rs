@@ -85,8 +85,8 @@ async fn update(transaction: &Transaction, number: u8, amount: i64) -> Result<()
 fn a_speculative_transfer_is_one_request() {
     let engine = bank();
     let (transfer, before) = (speculating(&engine), engine.requests());
-    assert_eq!(now(transfer.increment(&key(1), add(-30))), Ok(true));
-    assert_eq!(now(transfer.increment(&key(2), add(30))), Ok(true));
+    assert_eq!(now(transfer.increment(&key(1), add(-30), false)), Ok(true));
+    assert_eq!(now(transfer.increment(&key(2), add(30), false)), Ok(true));
     assert_eq!(now(transfer.require(&key(2))), Ok(true));
     assert_eq!(now(transfer.insert(&key(3), row(0))), Ok(true));
     now(transfer.commit()).unwrap();
@@ -97,8 +97,8 @@ fn a_speculative_transfer_is_one_request() {
 #[test]
 fn every_wrong_assumption_asks_for_a_rerun_that_no_savepoint_stops() {
     let guesses: [fn(&Transaction) -> _; 4] = [
-        |it| now(it.increment(&key(1), add(-101))),
-        |it| now(it.increment(&key(9), add(1))),
+        |it| now(it.increment(&key(1), add(-101), false)),
+        |it| now(it.increment(&key(9), add(1), false)),
         |it| now(it.insert(&key(1), row(0))),
         |it| now(it.require(&key(9))),
     ];
@@ -126,7 +126,7 @@ fn a_read_first_takes_the_locks_of_earlier_statements() {
     let (holder, guesser) = (begin(&engine), speculating(&engine));
     now(update(&holder, 1, 5)).unwrap();
     now(update(&holder, 2, 5)).unwrap();
-    now(guesser.increment(&key(1), add(1))).unwrap();
+    now(guesser.increment(&key(1), add(1), false)).unwrap();
     let (view, other) = (guesser.view(), key(2));
     let mut read = pin!(view.get(&other));
     assert_eq!(attempt(read.as_mut()), None);
@@ -142,7 +142,7 @@ fn deferred_increments_overlap_until_one_is_read() {
     let (first, second) = (begin(&engine), speculating(&engine));
     for transaction in [&first, &second] {
         transaction.set_increments(Increments::Deferred);
-        assert_eq!(now(transaction.increment(&key(1), add(-40))), Ok(true));
+        assert_eq!(now(transaction.increment(&key(1), add(-40), false)), Ok(true));
         now(transaction.make_final()).unwrap();
     }
     let (view, reserved) = (second.view(), key(1));
@@ -172,7 +172,7 @@ fn an_increment_whose_row_was_read_last_time_is_locked_at_once() {
     for (expected, lock) in [(101, None), (102, Some(LockMode::NoKeyUpdate))] {
         let transaction = speculating(&engine);
         transaction.note_habit(TREE, &habit);
-        assert_eq!(now(transaction.increment(&key(1), add(1))), Ok(true));
+        assert_eq!(now(transaction.increment(&key(1), add(1), false)), Ok(true));
         now(transaction.make_final()).unwrap();
         assert_eq!(transaction.lock_held(&key(1)), lock);
         assert_eq!(now(transaction.view().get(&key(1))), Ok(Some(row(expected))));
@@ -232,7 +232,7 @@ fn a_savepoint_releases_only_later_locks() {
     let (holder, other) = (speculating(&engine), begin(&engine));
     now(holder.require(&key(1))).unwrap();
     let savepoint = holder.savepoint();
-    now(holder.increment(&key(1), add(1))).unwrap();
+    now(holder.increment(&key(1), add(1), false)).unwrap();
     now(update(&holder, 2, 1)).unwrap();
     now(holder.rollback_to(savepoint)).unwrap();
     now(update(&other, 2, 7)).unwrap();
@@ -282,7 +282,7 @@ fn random_programs_see_what_a_map_would() {
                     model.insert(number, 1);
                 }
                 (0 | 1, Some(old)) => {
-                    if !now(transaction.increment(&key(number), add(3))).unwrap() {
+                    if !now(transaction.increment(&key(number), add(3), false)).unwrap() {
                         now(update(&transaction, number, 3)).unwrap();
                     }
                     model.insert(number, old + 3);
@@ -424,7 +424,7 @@ mod late_checks {
             |it| now(it.commit()),
             |it| now(it.make_final()).map(drop),
             |it| now(it.view().get(&key(7))).map(drop),
-            |it| now(it.increment(&key(7), add(1))).and_then(|_| now(lock(it, 2))),
+            |it| now(it.increment(&key(7), add(1), false)).and_then(|_| now(lock(it, 2))),
         ];
         for stray in strays {
             let (engine, habit) = with_habit();

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edits, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Edit, Edits, KeyRange, Row, Timestamp, TreeId};
 
 use super::uses::Uses;
 pub(super) use crate::intent::Step;
@@ -59,8 +59,8 @@ pub(super) struct Slot {
     pub is_known_present: bool,
     /// Its lock has been counted as a read of a SERIALIZABLE transaction.
     pub is_read: bool,
-    /// Whether its increment may overlap with those of open transactions. That is fixed when it is made.
-    pub is_deferred: bool,
+    /// How many of its increments may overlap with those of open transactions: none, or all.
+    pub deferred_increments: u8,
     pub uses: Uses,
     /// What a speculating transaction has taken for granted about the key.
     pub premise: Option<Premise>,
@@ -85,6 +85,10 @@ impl Slot {
     /// Whether the row's value is known only as additions to whatever is there.
     pub fn is_increment(&self) -> bool {
         matches!(self.versions.first(), Some((_, Change::Edit(_))))
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        self.deferred_increments > 0
     }
 
     pub fn was_rebased_after(&self, moment: Option<Timestamp>) -> bool {
@@ -181,7 +185,7 @@ impl Slot {
     fn written_bytes(&self) -> usize {
         let row_bytes = |change: &Change| match change {
             Change::Put(row) => row.len(),
-            Change::Edit(edits) => edits.iter().map(tidepool_base::Edit::heap_bytes).sum(),
+            Change::Edit(edits) => edits.iter().map(Edit::heap_bytes).sum(),
             Change::Delete => 0,
         };
         self.versions.iter().map(|(_, change)| self.row.key.len() + row_bytes(change)).sum()
@@ -261,7 +265,7 @@ impl Buffer {
             had_row: false,
             is_known_present: false,
             is_read: false,
-            is_deferred: false,
+            deferred_increments: 0,
             uses: Uses::default(),
             premise: None,
             required_at: 0,
@@ -339,13 +343,21 @@ impl Buffer {
         self.edit(position, |slot| slot.committed = committed);
     }
 
-    /// Replaces the slot's additions with the row that they came to.
-    pub fn resolve_increment(&mut self, position: usize, row: Row) {
-        let mut change = Change::Put(row);
-        self.edit(position, |slot| std::mem::swap(&mut slot.versions[0].1, &mut change));
+    /// Replaces the slot's additions with what they make of the row that was `found`. For the newest that is `sum`.
+    pub fn resolve_increment(&mut self, position: usize, found: &Row, sum: Row) {
+        let (mut step, mut change) = (0, Change::Put(sum));
+        self.edit(position, |slot| {
+            let (newest, older) = slot.versions.split_last_mut().expect("it was an increment");
+            step = newest.0;
+            std::mem::swap(&mut newest.1, &mut change);
+            for (_, version) in older {
+                let Change::Edit(edits) = version else { unreachable!("it was an increment") };
+                *version = Change::Put(Edit::apply_all(edits, found).expect("they were reserved"));
+            }
+        });
         let Change::Edit(edits) = change else { unreachable!("it was an increment") };
         if self.resolved.len() < MOST_RESOLVED {
-            self.resolved.push((self.slots[position].versions[0].0, edits));
+            self.resolved.push((step, edits));
         }
     }
 

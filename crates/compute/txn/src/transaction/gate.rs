@@ -273,7 +273,7 @@ impl Transaction {
                 || state.attempt.inherited.is_some();
             // Deferred increments wait in no queue, but would in a run that has inherited locks.
             let has_deferred =
-                (state.buffer.slots().iter()).any(|slot| slot.is_increment() && slot.is_deferred);
+                (state.buffer.slots().iter()).any(|slot| slot.is_increment() && slot.is_deferred());
             // New keys have no queue worth a place in it, and keeping them would leave a gap in their sequence.
             let is_insert = |slot: &Slot| {
                 slot.newest().is_some() && slot.committed().is_some_and(|it| it.row.is_none())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
+use tidepool_base::{Change, Edit, Edits, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
 use super::{Increments, Isolation, LockUse, Result, Source, State, Transaction};
@@ -16,6 +16,8 @@ const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
 /// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
 const FIRST_LOCKS_AHEAD: usize = 32;
 const GROWTH_OF_LOCKS_AHEAD: usize = 8;
+/// The row's owner keeps each reservation apart, so a transaction that goes on adding to one row locks it.
+const MOST_DEFERRED_INCREMENTS: u8 = 250;
 
 /// A key that the transaction has locked.
 #[derive(Debug, PartialEq, Eq)]
@@ -319,45 +321,56 @@ impl Transaction {
         self.state().may_escrow()
     }
 
-    /// For a table that is declared `WITH (increments = deferred)`, before each increment of a row in `tree`.
-    pub fn defer_increments_in(&self, tree: TreeId) {
-        let state = &mut *self.state();
-        if !state.defers_increments_in(tree) {
-            state.deferred_trees.push(tree);
-        }
-    }
-
     /// Adds to a row without locking or reading it, if the transaction may. If this returns true
     /// the statement has updated one row. If false nothing was done: use an ordinary lock.
-    pub async fn increment(&self, row: &RowKey, increment: Increment) -> Result<bool> {
+    /// `is_declared` says that the statement's table has `increments = deferred`.
+    pub async fn increment(
+        &self,
+        row: &RowKey,
+        increment: Increment,
+        is_declared: bool,
+    ) -> Result<bool> {
         self.give_back_spare_values();
         self.settle_earlier_requirement(row).await?;
-        let position = {
+        let is_deferred = is_declared || self.state().increments == Increments::Deferred;
+        let may_add_to = |slot: &Slot| {
+            is_deferred
+                && slot.is_increment()
+                && (1..MOST_DEFERRED_INCREMENTS).contains(&slot.deferred_increments)
+        };
+        if is_deferred && self.state().buffer.find(row).is_some_and(may_add_to) {
+            // A slot has room for one premise.
+            self.observe(Source::Rows).await?;
+        }
+        let (position, mut edits) = {
             let mut state = self.usable_state()?;
             if !state.may_escrow() || state.has_awaited_in(row.tree) {
                 return Ok(false);
             }
             let position = state.buffer.touch(row)?;
-            let is_deferred = state.defers_increments_in(row.tree);
             let slot = state.buffer.slot(position);
-            if slot.newest().is_some() || slot.mode > Some(LockMode::KeyShare) {
-                return Ok(false);
-            }
-            slot.is_deferred = is_deferred;
+            let (earlier, count) = match slot.newest() {
+                _ if slot.mode > Some(LockMode::KeyShare) => return Ok(false),
+                None => (Edits::new(), 0),
+                Some((_, Change::Edit(edits))) if may_add_to(slot) => {
+                    (edits.clone(), slot.deferred_increments)
+                }
+                Some(_) => return Ok(false),
+            };
+            slot.deferred_increments = count + u8::from(is_deferred);
             if is_deferred && !state.trees_with_deferred.contains(&row.tree) {
                 state.trees_with_deferred.push(row.tree);
             }
-            if state.attempt.is_speculating && !state.attempt.would_count_twice(row) {
+            if count == 0 && state.attempt.is_speculating && !state.attempt.would_count_twice(row) {
                 let change = Change::Edit(increment.edits.clone());
                 state.assume(position, Premise::escrow(increment));
                 return state.write(position, change).map(|()| true);
             }
             state.note_requested(position);
-            position
+            (position, earlier)
         };
-        let edits = increment.edits.clone();
-        let is_exclusive = !self.state().defers_increments_in(row.tree);
-        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
+        increment.edits.iter().for_each(|edit| edit.append_to(&mut edits));
+        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive: !is_deferred };
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();
@@ -638,10 +651,6 @@ impl State {
         self.attempt.is_speculating && self.isolation == Isolation::ReadCommitted
     }
 
-    fn defers_increments_in(&self, tree: TreeId) -> bool {
-        self.increments == Increments::Deferred || self.deferred_trees.contains(&tree)
-    }
-
     pub(super) fn may_escrow(&self) -> bool {
         self.increments != Increments::Locked
             && !self.has_spilled
@@ -704,7 +713,7 @@ impl State {
         let is_ahead = is_successor && has_locks && self.leave_behind_with(&put_off);
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
-            let is_exclusive = !slot.is_deferred;
+            let is_exclusive = !slot.is_deferred();
             let premise = match &slot.premise {
                 Some(Premise::Present) => {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
@@ -806,8 +815,8 @@ impl State {
                 .is_some_and(|sum| increment.guards.iter().all(|guard| guard.holds(sum))),
             Some(other) => unreachable!("no statement assumes {other:?}"),
         };
-        if let Some(sum) = sum {
-            self.buffer.resolve_increment(position, sum);
+        if let Some((sum, found)) = sum.zip(locked.row.as_ref()) {
+            self.buffer.resolve_increment(position, found, sum);
         }
         self.buffer.remember(position, Some(locked));
         holds

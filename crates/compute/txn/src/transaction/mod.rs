@@ -23,6 +23,7 @@ mod locks;
 mod queue;
 mod rehearsal;
 mod requests;
+mod reserved;
 mod savepoints;
 mod scanner;
 mod spill;
@@ -107,9 +108,7 @@ struct Shared {
 struct State {
     isolation: Isolation,
     increments: Increments,
-    /// The trees whose increments are deferred whatever that says, since their tables are declared so.
-    deferred_trees: smallvec::SmallVec<[TreeId; 2]>,
-    /// Those in which it has made a deferred increment, whatever the setting is by now.
+    /// The trees in which it has made a deferred increment, whatever the setting is by now.
     trees_with_deferred: smallvec::SmallVec<[TreeId; 2]>,
     /// It has rows from a time when the setting was [`Increments::Locked`].
     has_locked_strictly: bool,

@@ -147,7 +147,6 @@ impl Transaction {
                 locking_paces: _,
                 table_locks: _,
                 has_reserved: _,
-                deferred_trees: _,
                 trees_with_deferred: _,
                 has_locked_strictly: _,
                 has_taken: _,

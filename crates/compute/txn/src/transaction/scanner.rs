@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
 
-use super::locks::own_row;
 use super::{Result, View};
 use crate::{Cost, Engine, Reply, Request, Scan};
 
@@ -213,7 +212,7 @@ impl Scanner {
     }
 
     fn overlay(&self, committed: RowBatch, covered: &KeyRange) -> RowBatch {
-        let step = self.view.step();
+        let (step, own_row) = (self.view.step(), self.view.own_rows_in(self.tree));
         let mut state = self.view.transaction().state();
         let mut own: Vec<_> = (state.buffer.range(self.tree, covered))
             .filter_map(|(_, slot)| Some((&*slot.row.key, own_row(slot.visible_at(step)?))))

@@ -9,7 +9,6 @@ use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::Step;
 use super::guess::GuessHabit;
-use super::locks::own_row;
 use super::{Isolation, Locked, Result, Scanner, Source, Transaction};
 use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 
@@ -27,7 +26,9 @@ pub(super) struct ViewState {
     /// Whether it reads at the snapshot of the whole transaction, instead of one of its own.
     is_repeatable: bool,
     /// Whether it has been lent, so that no statement knows all that is read through it.
-    was_lent: bool,
+    pub was_lent: bool,
+    /// See [`View::set_wait_policies`].
+    pub wait_policies: Vec<(TreeId, WaitPolicy)>,
     snapshot: Option<Timestamp>,
     /// Whether it needs its snapshot before the next wait: see `wary.rs`.
     pub is_wary: bool,
@@ -436,7 +437,7 @@ impl View {
 
     /// The row as this view sees it, if a write or a lock tells.
     fn known(&self, row: &RowKey) -> Option<Option<Row>> {
-        let (step, snapshot) = (self.step(), self.moment());
+        let (step, snapshot, own_row) = (self.step(), self.moment(), self.own_rows_in(row.tree));
         let state = self.transaction.state();
         let slot = state.buffer.find(row)?;
         if let Some(change) = slot.visible_at(step) {
@@ -563,45 +564,6 @@ impl View {
             }
         }
         Ok(answers)
-    }
-
-    /// For a statement that is about to take its snapshot, and may then come to any row of these
-    /// trees. Others' increments overlap with deferred ones, so those must become locks first.
-    pub async fn lock_deferred_increments(&self, trees: &[TreeId]) -> Result<()> {
-        if self.has_snapshot() {
-            return Ok(());
-        }
-        let is_deferred = |tree| self.transaction.state().trees_with_deferred.contains(&tree);
-        for &tree in trees.iter().filter(|&&it| is_deferred(it) && self.transaction.has_touched(it))
-        {
-            self.transaction.observe(Source::Rows).await?;
-            Box::pin(self.lock_reserved(tree, &KeyRange::default())).await?;
-        }
-        Ok(())
-    }
-
-    /// Reserved rows have no one value to read until they are locked. That value includes all that
-    /// others have added by then, so it does not fit with the other rows of an older snapshot.
-    pub(super) async fn lock_reserved(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
-        let step = self.step();
-        let reserved: Vec<usize> = (self.transaction.state().buffer.range(tree, range))
-            .filter(|(_, slot)| slot.is_increment() && slot.visible_at(step).is_some())
-            .map(|(position, _)| position)
-            .collect();
-        if !reserved.is_empty() {
-            self.transaction.state().attempt.increment_habits.note_read(tree);
-        }
-        self.transaction.lock_slots(&reserved, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
-        let is_torn = || {
-            let moment = self.moment();
-            (self.transaction.state().buffer.range(tree, range))
-                .any(|(_, slot)| slot.was_rebased_after(moment) && slot.visible_at(step).is_some())
-        };
-        if !is_torn() {
-            return Ok(());
-        }
-        self.transaction.settle_guess().await?;
-        if is_torn() { Err(EngineError::ConcurrentUpdate) } else { Ok(()) }
     }
 
     pub(super) fn note_read(&self, tree: TreeId, range: impl FnOnce() -> KeyRange) {

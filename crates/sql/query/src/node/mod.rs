@@ -47,6 +47,8 @@ pub struct Program {
     pub may_outdate_checks: bool,
     /// The tables of which it may read any row at its snapshot.
     pub scanned_trees: Vec<tidepool_base::TreeId>,
+    /// Those whose rows it locks with NOWAIT or SKIP LOCKED.
+    pub tried_trees: Vec<(tidepool_base::TreeId, tidepool_txn::WaitPolicy)>,
     /// The partitioned tables that it reads, at every level, as they were when it was bound.
     pub partitioned: Vec<Arc<Table>>,
     /// The scans whose partitions are chosen by its parameters, and so are not among the plan's table locks.

@@ -162,12 +162,19 @@ fn mark_tried_rows(program: &mut Program) {
     program.for_each(&mut |node| {
         if let Kind::Lock(lock) = &node.kind {
             let targets = lock.targets.iter().filter(|target| target.wait != WaitPolicy::Wait);
-            tried.extend(targets.map(|target| target.of.first));
+            tried.extend(targets.map(|target| (target.of.first, target.wait)));
         }
     });
+    let mut scans = Vec::new();
     program.for_each_mut(&mut |node| {
         if let Kind::Scan(scan) = &mut node.kind {
-            scan.must_read_rows = tried.contains(&scan.of.first);
+            let policy = tried.iter().find(|it| it.0 == scan.of.first).map(|it| it.1);
+            scan.must_read_rows = policy.is_some();
+            scans.push((scan.of.table.tree, policy));
         }
     });
+    let always_skips = |tree| scans.iter().all(|it| it.0 != tree || it.1 == Some(WaitPolicy::Skip));
+    let policy_in = |tree| if always_skips(tree) { WaitPolicy::Skip } else { WaitPolicy::Fail };
+    let tried_trees = scans.iter().filter(|it| it.1.is_some());
+    program.tried_trees = tried_trees.map(|&(tree, _)| (tree, policy_in(tree))).collect();
 }

@@ -31,6 +31,8 @@ pub enum Shortcut {
         plan: Arc<IncrementPlan>,
         /// Only if it names its row by the primary key and nothing else.
         habit: Option<Arc<IncrementHabit>>,
+        /// As the table is declared that the statement names, which may be an ancestor of `table`.
+        is_deferred: bool,
     },
     /// An increment of a partitioned table, as that of whichever partition its key is in.
     Routed {
@@ -88,6 +90,7 @@ impl Shortcut {
                 plan.adds().then(|| Shortcut::Increment {
                     habit: is_by_key_alone.then(Arc::default),
                     table: modify.of.table.clone(),
+                    is_deferred: modify.of.table.defers_increments(),
                     row,
                     plan,
                 })
@@ -109,13 +112,17 @@ impl Shortcut {
         let mut update = Kind::Modify(Box::new(Modify { of, layout, ..modify.clone() }))
             .over([Kind::Lock(Box::new(lock)).over([arm.clone()])]);
         skip_snapshot(&mut update, true);
-        Shortcut::of(&update, true)
+        let mut shortcut = Shortcut::of(&update, true)?;
+        if let Shortcut::Increment { is_deferred, .. } = &mut shortcut {
+            *is_deferred = modify.of.table.defers_increments();
+        }
+        Some(shortcut)
     }
 
     /// Returns true if it wrote the row. If false it has done nothing, and the operators must.
     pub async fn run(&self, host: &mut dyn Host, parameters: &[Value]) -> Result<bool> {
         match self {
-            Shortcut::Increment { table, row, plan, habit } => {
+            Shortcut::Increment { table, row, plan, habit, is_deferred } => {
                 let transaction = host.transaction();
                 if !transaction.may_escrow() {
                     return Ok(false);
@@ -127,10 +134,7 @@ impl Shortcut {
                 let inputs = Inputs::new(&[], parameters, host.context());
                 match locate(table, row, &inputs, transaction).await {
                     Ok(Location::At(row)) => {
-                        if table.defers_increments() {
-                            transaction.defer_increments_in(row.tree);
-                        }
-                        Ok(transaction.increment(&row, increment).await?)
+                        Ok(transaction.increment(&row, increment, *is_deferred).await?)
                     }
                     Err(error) if error.engine.is_some() => Err(error),
                     _ => Ok(false),
