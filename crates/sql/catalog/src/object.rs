@@ -556,6 +556,25 @@ impl Function {
         function
     }
 
+    /// In an instance of `generic`, puts domains in place of the polymorphic types that stand for them.
+    pub fn take_on_domains<'d>(
+        &mut self,
+        generic: &Function,
+        domain_for: impl Fn(&Type) -> Option<&'d crate::Domain>,
+    ) {
+        for (own, declared) in self.parameters.iter_mut().zip(&generic.parameters) {
+            if let Some(domain) = domain_for(&declared.data_type) {
+                (own.data_type, own.domain) = (domain.base.clone(), Some(domain.id));
+            }
+        }
+        if let Returns::Value(declared) = &generic.returns
+            && let Some(domain) = domain_for(declared)
+        {
+            (self.returns, self.result_domain) =
+                (Returns::Value(domain.base.clone()), Some(domain.id));
+        }
+    }
+
     pub(crate) fn types_mut(&mut self) -> impl Iterator<Item = &mut Type> {
         let result =
             if let Returns::Value(result) = &mut self.returns { Some(result) } else { None };
@@ -563,10 +582,14 @@ impl Function {
         self.parameters.iter_mut().map(|it| &mut it.data_type).chain(result).chain(state)
     }
 
-    /// Whether a call can't tell the two apart. It goes by the base types of domains.
+    /// Whether the two can't share a name in one schema. It goes by the base types of domains.
     pub fn has_inputs_of(&self, other: &Function) -> bool {
         self.inputs().count() == other.inputs().count()
             && self.inputs().zip(other.inputs()).all(|(own, other)| own.has_base(&other.data_type))
+    }
+
+    pub fn has_domains_of(&self, other: &Function) -> bool {
+        self.inputs().map(|it| it.domain).eq(other.inputs().map(|it| it.domain))
     }
 
     pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {

@@ -1,7 +1,7 @@
 //! The calls that releases before format 12 answered otherwise. See `query/src/bind/doubtful.rs`.
 //!
-//! Those rounded the default of a polymorphic parameter, and in PL/pgSQL took `name.field` for a
-//! variable of the block `name` even if a record had that name. This is told from the catalog alone,
+//! Those ignored the domains of arguments, rounded the default of a polymorphic parameter, and in PL/pgSQL took
+//! `name.field` for a variable of the block `name` even if a record had that name. This is told from the catalog alone,
 //! so that the upgrade locks no other table: a prepared transaction may hold it.
 
 use std::collections::BTreeSet;
@@ -78,7 +78,7 @@ impl Catalog {
             if function.has_only_new_calls {
                 continue;
             }
-            if may_have_changed(function) {
+            if may_have_changed(function) || self.may_go_by_domains(function) {
                 return true;
             }
             let definition = function.definition.to_lowercase();
@@ -92,6 +92,15 @@ impl Catalog {
             }
         }
         false
+    }
+
+    /// Whether an argument's domain could decide its types, or which function of its name is called.
+    fn may_go_by_domains(&self, function: &Function) -> bool {
+        let is_rival = |other: &Object| matches!(other, Object::Function(it) if it.name == function.name && it.id != function.id);
+        function.is_polymorphic() && self.domains().next().is_some()
+            || function.inputs().any(|it| it.domain.is_some())
+                && (tidepool_types::Function::exists(&function.name)
+                    || self.objects().any(is_rival))
     }
 }
 

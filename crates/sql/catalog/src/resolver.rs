@@ -258,7 +258,10 @@ impl Catalog {
         let mut found: Vec<&Arc<Function>> = Vec::new();
         for schema in self.schemas_for_call(path, schema) {
             for function in self.functions_in(schema, name) {
-                if fits(function) && !found.iter().any(|earlier| earlier.has_inputs_of(function)) {
+                let hides = |earlier: &&Arc<Function>| {
+                    earlier.has_inputs_of(function) && earlier.has_domains_of(function)
+                };
+                if fits(function) && !found.iter().any(hides) {
                     found.push(function);
                 }
             }

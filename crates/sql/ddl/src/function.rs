@@ -116,12 +116,7 @@ impl Ddl<'_> {
             .find(|old| old.has_inputs_of(&function))
         {
             None => function.id = self.session.new_id().await?,
-            Some(old)
-                if old
-                    .inputs()
-                    .zip(function.inputs())
-                    .any(|(old, new)| old.domain != new.domain) =>
-            {
+            Some(old) if !old.has_domains_of(&function) => {
                 return Err(SqlError::unsupported("overloading a function by a domain"));
             }
             Some(old) if replaces => {

@@ -138,6 +138,10 @@ pub trait Variables {
         None
     }
 
+    fn domain(&self, _parameter: usize) -> Option<ObjectId> {
+        None
+    }
+
     /// Not if the statement is bound only to be kept. It may then rely on an index that comes later, as
     /// indexes do in a dump.
     fn will_run(&self) -> bool {

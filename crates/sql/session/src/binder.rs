@@ -237,6 +237,7 @@ impl Binder {
             shape: OnceCell::new(),
             last_entry,
             weight_bytes: OnceCell::new(),
+            suits_literals: OnceCell::new(),
         }))
     }
 

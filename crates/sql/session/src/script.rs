@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::{Expression, Host, Reading};
+use tidepool_query::{Host, Reading};
 use tidepool_types::{Result, Type, Value};
 
 use crate::literals::{self, Literal, Literals};
@@ -204,9 +204,8 @@ impl Session {
         text: &str,
         arguments: &mut Vec<Value>,
     ) -> Result<Option<Rc<Prepared>>> {
-        let verdict = |basis| statement.verdict.get().filter(|(then, _)| *then == basis);
         if !statement.parsed.needs_binding()
-            || verdict(self.binder.last_basis()).is_some_and(|it| !it.1)
+            || statement.unsuited_at.get() == Some(self.binder.last_basis())
         {
             return Ok(None);
         }
@@ -222,20 +221,13 @@ impl Session {
             Ok(prepared) => prepared,
             Err(error) if error.engine.is_some() || !self.can_outlive(&error) => return Err(error),
             Err(_) => {
-                statement.verdict.set(Some((self.binder.last_basis(), false)));
+                statement.unsuited_at.set(Some(self.binder.last_basis()));
                 return Ok(None);
             }
         };
-        if verdict(prepared.basis).is_none() {
-            // How an interval's text reads depends on the fields of the column that it is for.
-            let is_interval = |of: &Type| matches!(of.element().unwrap_or(of), Type::Interval(_));
-            let suits = !prepared.parameters().iter().any(is_interval)
-                && match &prepared.action {
-                    Action::Query(plan) => plan.suits_literals() && !plan.needs_constants(),
-                    Action::Call(_, arguments) => arguments.iter().all(Expression::suits_literals),
-                    Action::Fill(..) | Action::Other => false,
-                };
-            statement.verdict.set(Some((prepared.basis, suits)));
+        if !prepared.suits_literals() {
+            statement.unsuited_at.set(Some(prepared.basis));
+            return Ok(None);
         }
         for (literal, of) in literals.iter().zip(prepared.parameters()) {
             let value = match literal {
@@ -248,7 +240,6 @@ impl Session {
             arguments.extend(value);
         }
         if arguments.len() < literals.len()
-            || verdict(prepared.basis).is_some_and(|it| !it.1)
             || matches!(&prepared.action, Action::Query(plan) if !plan.would_fold(arguments, self.context()))
         {
             arguments.clear();

@@ -230,6 +230,7 @@ pub struct Prepared {
     pub(crate) last_entry: LastEntry,
     /// Of its tree and its plan, once that has been asked for.
     pub(crate) weight_bytes: OnceCell<usize>,
+    pub(crate) suits_literals: OnceCell<bool>,
 }
 
 pub(crate) enum Action {
@@ -300,6 +301,18 @@ impl Prepared {
         self.weight_bytes.get_or_init(weigh) + source.len() / Rc::strong_count(source)
     }
 
+    /// Whether it can stand for the statement that has a literal in place of each parameter.
+    pub(crate) fn suits_literals(&self) -> bool {
+        // How an interval's text reads depends on the fields of the column that it is for.
+        let is_interval = |of: &Type| matches!(of.element().unwrap_or(of), Type::Interval(_));
+        *self.suits_literals.get_or_init(|| match &self.action {
+            _ if self.parameters().iter().any(is_interval) => false,
+            Action::Query(plan) => plan.suits_literals() && !plan.needs_constants(),
+            Action::Call(_, arguments) => arguments.iter().all(Expression::suits_literals),
+            Action::Fill(..) | Action::Other => false,
+        })
+    }
+
     pub(crate) fn table_locks(&self) -> &[TableLock] {
         if let Action::Query(plan) | Action::Fill(plan, _) = &self.action {
             plan.table_locks()
@@ -313,15 +326,15 @@ impl Prepared {
 pub(crate) struct Statement {
     pub parsed: Rc<Parsed>,
     pub variants: RefCell<SmallVec<[Rc<Prepared>; 1]>>,
-    /// If it is a template for simple queries: whether it can stand for them, and when that was.
-    pub verdict: Cell<Option<(Basis, bool)>>,
+    /// If it is a template for simple queries: when it last could not stand for one.
+    pub unsuited_at: Cell<Option<Basis>>,
 }
 
 impl Statement {
     pub const MAX_VARIANTS: usize = 8;
 
     pub fn new(parsed: Rc<Parsed>) -> Rc<Statement> {
-        Rc::new(Statement { parsed, variants: RefCell::default(), verdict: Cell::new(None) })
+        Rc::new(Statement { parsed, variants: RefCell::default(), unsuited_at: Cell::new(None) })
     }
 }
 

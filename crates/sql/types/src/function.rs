@@ -180,7 +180,9 @@ impl Function {
     /// The cast that `||` makes of an operand that is no text.
     pub fn inner_cast(&self) -> Option<Cast> {
         let other = self.arguments.iter().find(|it| **it != Type::Text)?;
-        (self.name == "||" && self.result == Type::Text).then(|| Cast::between(other, &Type::Text))
+        (matches!(self.name, "||" | "quote_literal" | "quote_nullable")
+            && self.result == Type::Text)
+            .then(|| Cast::between(other, &Type::Text))
     }
 
     /// See [`Cast::is_stable_in_postgresql`].

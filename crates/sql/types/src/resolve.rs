@@ -14,6 +14,8 @@ pub enum Parameter {
     Any,
     /// `anyelement` or one of its kin.
     Polymorphic(Type),
+    /// A domain, by its oid and its base. It takes what that does, but is neither the same type nor a preferred one.
+    Domain(u32, Type),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +59,16 @@ impl Signature {
         self.takes(count) && other.takes(count) && (0..count).all(is_same)
     }
 
+    /// Whether it declares just these types, or just these domains over them.
+    pub fn declares(&self, arguments: &[Type], domains: &[Option<u32>]) -> bool {
+        self.takes(arguments.len())
+            && self.pair(arguments).zip(domains).all(|((parameter, argument), domain)| match domain
+            {
+                Some(oid) => matches!(parameter, Parameter::Domain(own, _) if own == oid),
+                None => parameter.is(argument),
+            })
+    }
+
     fn takes(&self, count: usize) -> bool {
         let declared = self.parameters.len();
         count + self.defaults >= declared && (count <= declared || self.variadic && declared > 0)
@@ -82,7 +94,9 @@ impl Signature {
 
     fn accepts(&self, arguments: &[Type]) -> bool {
         self.pair(arguments).all(|(parameter, argument)| match parameter {
-            Parameter::Exact(wanted) => cast::exists(argument, wanted, CastContext::Implicit),
+            Parameter::Exact(wanted) | Parameter::Domain(_, wanted) => {
+                cast::exists(argument, wanted, CastContext::Implicit)
+            }
             _ => true,
         }) && self.unify(arguments).is_some()
     }
@@ -127,7 +141,7 @@ impl Signature {
             Parameter::Exact(Type::Record(None)) | Parameter::Any if *argument != Type::Unknown => {
                 Ok(argument.clone())
             }
-            Parameter::Exact(declared) => Ok(declared.clone()),
+            Parameter::Exact(declared) | Parameter::Domain(_, declared) => Ok(declared.clone()),
             Parameter::Any => Ok(Type::Text),
             Parameter::Polymorphic(Type::AnyArray) if let Some(vector) = vector => {
                 Ok(vector.clone())
@@ -236,7 +250,10 @@ impl Parameter {
     }
 
     fn category(&self) -> Category {
-        if let Parameter::Exact(declared) = self { declared.category() } else { Category::Pseudo }
+        match self {
+            Parameter::Exact(declared) | Parameter::Domain(_, declared) => declared.category(),
+            Parameter::Any | Parameter::Polymorphic(_) => Category::Pseudo,
+        }
     }
 
     fn is_preferred_in(&self, category: Category) -> bool {

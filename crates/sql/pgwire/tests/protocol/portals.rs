@@ -18,6 +18,28 @@ fn open(client: &mut RawClient, begin: &str, sql: &str, arguments: &[&str]) {
 }
 
 #[test]
+fn a_portal_that_locks_finds_no_row_from_after_its_first() {
+    on_both(|connect| {
+        let (mut client, mut other) = (connect(), connect());
+        run(&mut client, "CREATE TABLE holds (id int PRIMARY KEY); INSERT INTO holds VALUES (1)");
+        for sql in [
+            "WITH a AS (SELECT id FROM holds WHERE id = 1 FOR UPDATE),
+                b AS (SELECT id FROM holds WHERE id = 2 FOR UPDATE) TABLE a UNION ALL TABLE b",
+            "SELECT 1 UNION ALL SELECT * FROM (SELECT id FROM holds WHERE id = 2 FOR SHARE) h",
+            "SELECT id FROM generate_series(1, 2) n, LATERAL (SELECT id FROM holds WHERE id = n FOR UPDATE) h",
+            "SELECT id FROM holds WHERE id IN (1, 2) LIMIT 2 FOR UPDATE",
+        ] {
+            run(&mut client, "BEGIN");
+            client.parse("", sql).bind("c", "", &[]);
+            assert_eq!(client.execute("c", 1).sync().lines(), ["(1)", "(suspended)"], "{sql}");
+            run(&mut other, "INSERT INTO holds VALUES (2)");
+            assert_eq!(client.execute("c", 0).sync().lines(), ["SELECT 0"], "{sql}");
+            run(&mut client, "ROLLBACK; DELETE FROM holds WHERE id = 2");
+        }
+    });
+}
+
+#[test]
 fn a_portal_shows_the_rows_of_its_bind() {
     on_both(|connect| {
         let (mut client, mut other) = (connect(), connect());

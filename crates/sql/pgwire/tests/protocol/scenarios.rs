@@ -1,6 +1,7 @@
 //! The scripts in `tests/scenarios`. All but those in `unlike` hold PostgreSQL's answers.
 //! Those in `queueing` need increments to wait for each other, which deferred ones don't.
 //! The one in `undisturbed` plays by itself, since others' DDL makes PostgreSQL drop its plans.
+//! Those in `since-18` hold the answers of PostgreSQL 18, where earlier versions differ.
 
 use tidepool_testbed::{Postgres, play, play_all, repository};
 
@@ -26,6 +27,18 @@ fn postgres_plays_them() {
         "",
         |_| postgres.port(),
     );
+}
+
+#[test]
+fn postgres_plays_them_since_18() {
+    let Some(postgres) = Postgres::start_18() else { return };
+    play_all(&["since-18"], &[("user", "postgres")], "", |_| postgres.port());
+}
+
+#[test]
+fn tidepool_plays_them_since_18() {
+    let server = TestServer::start();
+    play_all(&["since-18"], &[("user", "tidepool")], PASSWORD, |_| server.port);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use tidepool_types::{
 };
 
 use super::coerce::row_type_of;
+use super::domain::domain_standing_for;
 use super::overloads::Overload;
 use super::syntax::{self, inner, required};
 use super::{Binder, Clause, ResolvedCall, Typed};
@@ -100,6 +101,8 @@ impl Finish {
 
 pub(super) struct Arguments<'n> {
     values: Vec<Typed>,
+    /// For each of those that is of one.
+    domains: Vec<Option<catalog::ObjectId>>,
     /// Of the last few.
     pub names: Vec<&'n str>,
     /// The last is written VARIADIC, and is the whole array.
@@ -109,6 +112,31 @@ pub(super) struct Arguments<'n> {
 }
 
 impl Arguments<'_> {
+    /// Of a call that is not in the text.
+    fn implied(values: Vec<Typed>) -> Self {
+        Arguments {
+            domains: vec![None; values.len()],
+            values,
+            names: Vec::new(),
+            spread: false,
+            location: -1,
+        }
+    }
+
+    /// As [`choose`], but one that declares just the arguments' domains wins at once.
+    pub fn choose(&self, name: &str, signatures: &[&Signature]) -> Result<usize> {
+        let (types, domains) =
+            (self.types(), Vec::from_iter(self.domains.iter().map(|it| it.map(|id| id.0))));
+        let exact = signatures.iter().position(|it| it.declares(&types, &domains));
+        let Some(exact) = exact.filter(|_| domains.iter().any(Option::is_some)) else {
+            return Ok(choose(name, signatures.iter().copied(), &types)?.index);
+        };
+        // Defaults and VARIADIC can make several alike.
+        let is_alike = |at: &usize| signatures[*at].wants_the_same(signatures[exact], types.len());
+        let alike = Vec::from_iter((0..signatures.len()).filter(is_alike));
+        Ok(alike[choose(name, alike.iter().map(|&at| signatures[at]), &types)?.index])
+    }
+
     pub fn types(&self) -> Vec<Type> {
         self.values.iter().map(|value| value.data_type.clone()).collect()
     }
@@ -229,7 +257,7 @@ impl<'a> Binder<'a> {
 
     /// A function of `pg_catalog`.
     pub(super) fn call_named(&mut self, name: &str, values: Vec<Typed>) -> Result<Typed> {
-        let arguments = Arguments { values, names: Vec::new(), spread: false, location: -1 };
+        let arguments = Arguments::implied(values);
         Ok(self.built_in_call(Some("pg_catalog"), name, arguments)?.value)
     }
 
@@ -247,7 +275,7 @@ impl<'a> Binder<'a> {
         if call.args.len() > MAX_ARGUMENTS {
             bail!(TOO_MANY_ARGUMENTS, "cannot pass more than 100 arguments to a function");
         }
-        let (mut values, mut names) = (Vec::new(), Vec::new());
+        let (mut values, mut domains, mut names) = (Vec::new(), Vec::new(), Vec::new());
         for argument in &call.args {
             let node = match inner(argument)? {
                 NodeEnum::NamedArgExpr(named) if names.contains(&named.name.as_str()) => {
@@ -269,9 +297,16 @@ impl<'a> Binder<'a> {
                 && names.is_empty())
             {
                 values.push(value);
+                domains.push(self.domain_of_node(node));
             }
         }
-        Ok(Arguments { values, names, spread: call.func_variadic, location: call.location })
+        Ok(Arguments {
+            values,
+            domains,
+            names,
+            spread: call.func_variadic,
+            location: call.location,
+        })
     }
 
     fn resolve(
@@ -440,7 +475,7 @@ impl<'a> Binder<'a> {
         if let Some((name, _)) = named.first() {
             bail!(UNDEFINED_FUNCTION, "{function} has no free parameter \"{name}\"");
         }
-        let arguments = Arguments { values, names: Vec::new(), spread: false, location: -1 };
+        let arguments = Arguments::implied(values);
         self.built_in_call(Some("pg_catalog"), function, arguments)
     }
 
@@ -524,10 +559,11 @@ impl<'a> Binder<'a> {
             .iter()
             .filter_map(|function| Candidate::fit(function, arguments, is_call))
             .collect();
-        let chosen = choose(name, candidates.iter().map(|it| &it.signature), &arguments.types())?;
-        let mut candidate = candidates.swap_remove(chosen.index);
+        let chosen =
+            arguments.choose(name, &Vec::from_iter(candidates.iter().map(|it| &it.signature)))?;
+        let mut candidate = candidates.swap_remove(chosen);
         if candidate.function.is_polymorphic() {
-            self.instantiate(&mut candidate, arguments.types())?;
+            self.instantiate(&mut candidate, arguments)?;
         }
         // An argument takes on the collation of its parameter's domain, unless it says COLLATE.
         let mut common = super::Derivation::Default;
@@ -545,8 +581,9 @@ impl<'a> Binder<'a> {
         Ok(candidate)
     }
 
-    /// Settles the polymorphic types, by the arguments that are `given` and by the defaults of the others.
-    fn instantiate(&mut self, candidate: &mut Candidate, mut given: Vec<Type>) -> Result<()> {
+    /// Settles the polymorphic types, by the arguments that are given and by the defaults of the others.
+    fn instantiate(&mut self, candidate: &mut Candidate, arguments: &Arguments<'_>) -> Result<()> {
+        let (mut given, catalog) = (arguments.types(), self.catalog);
         let Candidate { function, places, .. } = candidate;
         let mut declared: Vec<_> = places.iter().map(|place| place.1.clone()).collect();
         for (position, parameter) in function.parameters.iter().enumerate() {
@@ -567,7 +604,15 @@ impl<'a> Binder<'a> {
             ),
             chosen => chosen?.arguments,
         };
-        *function = Arc::new(function.instantiated(declared.iter().zip(&actual)));
+        let mut instance = function.instantiated(declared.iter().zip(&actual));
+        // An aggregate's state has no domain.
+        if function.aggregation.is_none() {
+            instance.take_on_domains(function, |wanted| {
+                let domain = domain_standing_for(wanted, &declared, &given, &arguments.domains)?;
+                catalog.domain(domain).map(|it| &**it)
+            });
+        }
+        *function = Arc::new(instance);
         places.iter_mut().zip(actual).for_each(|(place, actual)| place.1 = actual);
         Ok(())
     }
@@ -625,8 +670,7 @@ impl<'a> Binder<'a> {
             }
             catalog::Callee::Defined(id) => {
                 let function = self.catalog.function(*id).ok_or_else(syntax::malformed)?;
-                let arguments =
-                    Arguments { values, names: Vec::new(), spread: false, location: -1 };
+                let arguments = Arguments::implied(values);
                 let chosen = self.choose_defined(&function.name, &[function], &arguments, false)?;
                 Ok((self.defined_call(chosen, arguments)?.value, function.strict))
             }
@@ -670,7 +714,7 @@ impl<'a> Binder<'a> {
             return Ok(Call { value, returns_set: false });
         }
         let values: Vec<_> = values.into_iter().map(|value| value.expr).collect();
-        let call = (self.inline_value(function, &values)).unwrap_or_else(|| {
+        let called = self.mark_for_inlining(function, &values).unwrap_or_else(|| {
             let mut called = function.clone();
             // The call must give the columns that this plan reads, even if the table has others by then.
             if let Returns::RowOf(_) = function.returns {
@@ -681,8 +725,9 @@ impl<'a> Binder<'a> {
             } else if self.author.is_some() {
                 Arc::make_mut(&mut called).caller = self.author;
             }
-            Operation::Deferred(Deferred::Function(called)).of(values)
+            called
         });
+        let call = Operation::Deferred(Deferred::Function(called)).of(values);
         Ok(Call {
             value: self.of_domain(call.typed(result), function.result_domain),
             returns_set: function.returns_set,
@@ -714,12 +759,16 @@ impl<'a> Binder<'a> {
         let casts = arguments.values.iter().zip(&chosen.places).map(cast).collect();
         self.note_call(arguments.location, function.id, casts);
         let mut given = vec![Vec::new(); function.parameters.len()];
-        for (value, (position, to)) in arguments.values.into_iter().zip(&chosen.places) {
+        let mut domains = vec![None; function.parameters.len()];
+        for ((value, domain), (position, to)) in
+            arguments.values.into_iter().zip(arguments.domains).zip(&chosen.places)
+        {
+            domains[*position] = domain;
             self.infer_domain(&value.expr, function.parameters[*position].domain);
             given[*position].push(self.coerce(value, to)?);
         }
         let mut values = Vec::new();
-        for (parameter, mut given) in function.parameters.iter().zip(given) {
+        for ((parameter, mut given), had) in function.parameters.iter().zip(given).zip(domains) {
             let of = parameter.data_type.without_typmod();
             let expr = match (parameter.mode, &parameter.default) {
                 (mode, _) if !mode.is_input() => continue,
@@ -731,6 +780,7 @@ impl<'a> Binder<'a> {
                 _ => given.pop().unwrap_or_default(),
             };
             values.push(match parameter.domain.and_then(|id| self.catalog.domain(id)) {
+                Some(_) if had == parameter.domain => self.of_domain(expr.typed(of), had),
                 Some(domain) => {
                     let fitted =
                         self.cast(expr.typed(of), &domain.base, CastContext::Assignment)?;
@@ -807,6 +857,11 @@ impl Candidate {
         }
         let mut signature = Signature::new(places.iter().map(|place| place.1.clone()), Type::Void);
         signature.variadic = variadic.is_some();
+        for (declared, (position, of)) in signature.parameters.iter_mut().zip(&places) {
+            if let Some(domain) = function.parameters[*position].domain {
+                *declared = tidepool_types::Parameter::Domain(domain.0, of.clone());
+            }
+        }
         Some(Candidate { function: function.clone(), places, signature })
     }
 }

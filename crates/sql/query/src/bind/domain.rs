@@ -8,6 +8,28 @@ use super::syntax::{each, optional};
 use super::{Binder, Derivation, Typed};
 use crate::expr::{Expr, Operation, Slot};
 
+/// The domain that the polymorphic type `wanted` stands for in a call, if all the arguments of its family have that one.
+/// `declared`, `given` and `domains` have an entry for each argument, but defaults have no domain.
+pub(super) fn domain_standing_for(
+    wanted: &Type,
+    declared: &[Type],
+    given: &[Type],
+    domains: &[Option<ObjectId>],
+) -> Option<ObjectId> {
+    use Type::*;
+    if !matches!(wanted, AnyElement | AnyNonArray | AnyCompatible | AnyCompatibleNonArray) {
+        return None;
+    }
+    let has_a_say = |at: &usize| {
+        declared[*at].is_polymorphic()
+            && declared[*at].is_any_compatible() == wanted.is_any_compatible()
+            && given[*at] != Unknown
+    };
+    let mut all =
+        (0..declared.len()).filter(has_a_say).map(|at| domains.get(at).copied().flatten());
+    all.next()?.filter(|first| all.all(|other| other == Some(*first)))
+}
+
 impl Binder<'_> {
     /// Each condition on `value`, which must not be false, with the error for when it is.
     pub(super) fn domain_checks(
@@ -158,9 +180,12 @@ impl Binder<'_> {
         };
         let domain = match node {
             NodeEnum::ColumnRef(_)
+            | NodeEnum::ParamRef(_)
+            | NodeEnum::AIndirection(_)
             | NodeEnum::TypeCast(_)
             | NodeEnum::FuncCall(_)
             | NodeEnum::SubLink(_) => own,
+            NodeEnum::CollateClause(it) => optional(&it.arg).and_then(|it| self.domain_of_node(it)),
             NodeEnum::CoalesceExpr(it) => shared(&mut it.args.iter().map(|it| it.node.as_ref())),
             NodeEnum::MinMaxExpr(it) => shared(&mut it.args.iter().map(|it| it.node.as_ref())),
             NodeEnum::CaseExpr(it) => {

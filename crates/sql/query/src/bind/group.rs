@@ -6,6 +6,7 @@ use tidepool_types::{Function, KeyOrder, Result, SqlError, Type, bail};
 
 use super::coerce::require_comparable;
 use super::scope::Column;
+use super::spelling::remove_marks;
 use super::syntax::{self, each, inner, optional};
 use super::{Binder, Clause, Typed};
 use crate::expr::{Expr, Slots};
@@ -57,14 +58,17 @@ impl Binder<'_> {
             function.arguments.iter().try_for_each(|of| require_comparable(of, false))?;
             let is_argument = |key: &SortKey| {
                 let is_cast = |it: &Expr| matches!(it, Expr::Apply(crate::expr::Operation::Cast(_), inner) if inner[0] == key.expr);
-                let is_collated = |it: &Expr| matches!(&key.expr, Expr::Apply(crate::expr::Operation::Function(function), inner) if function.name.ends_with("sort_key") && inner[0] == *it);
+                let mut sorted = key.expr.clone();
+                let sorted = super::once::sorted_value(&mut sorted);
                 // An aggregate of the catalog gathers a row of its arguments.
                 let own = if is_defined { arguments[0].arguments() } else { &arguments[..] };
                 own.iter().any(|argument| {
-                    *argument == key.expr || is_cast(argument) || is_collated(argument)
+                    *argument == key.expr || is_cast(argument) || argument == sorted
                 })
             };
-            if !order.iter().all(is_argument) {
+            let collated = self.distinct_keys.last().filter(|it| it.0 == call.location);
+            let is_collated = |key: &SortKey| collated.is_some_and(|it| it.1.contains(&key.expr));
+            if !order.iter().all(|key| is_argument(key) || is_collated(key)) {
                 bail!(
                     INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
@@ -90,6 +94,7 @@ impl Binder<'_> {
         let is_volatile = parts.clone().any(Expr::is_volatile);
         parts.for_each(|part| part.add_slots_to(&mut read));
         let innermost = read.iter().map(|slot| self.slot_levels[slot.0]).max();
+        let innermost = innermost.filter(|level| *level >= self.outermost_level());
         let owner = innermost.unwrap_or(usize::MAX).min(self.levels.len() - 1);
         let level = &self.levels[owner];
         if level.aggregates.iter().any(|other| read.contains(&other.output)) {
@@ -272,6 +277,10 @@ impl Binder<'_> {
             let key = grouping.keys.iter().find(|key| may_match && key.1 == *part);
             key.map(|key| Expr::Slot(key.0))
         });
+        if self.level().has_grouping_sets {
+            remove_marks(expr);
+            read_keys_however_written(expr, grouping, input);
+        }
         for &slot in expr.slots().intersection(input) {
             if grouping.keys.iter().any(|key| key.0 == slot) {
                 continue;
@@ -301,6 +310,22 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
+
+/// What has no value of its own above the grouping may still be a key, such as one whose cast is implicit here.
+fn read_keys_however_written(expr: &mut Expr, grouping: &Aggregate, input: &Slots) {
+    let ungrouped = input - &grouping.keys.iter().map(|key| key.0).collect();
+    if !expr.reads_any(&ungrouped) {
+        return;
+    }
+    let mut keys = grouping.keys.clone();
+    keys.retain(|key| key.1.reads_any(&ungrouped));
+    keys.iter_mut().for_each(|key| remove_marks(&mut key.1));
+    expr.replace(&mut |part| match part.subquery() {
+        // It reads slots itself, not through its arguments.
+        Some(_) => Some(part.clone()),
+        None => keys.iter().find(|key| key.1 == *part).map(|key| Expr::Slot(key.0)),
+    });
 }
 
 /// Each set on the left joined with each on the right.

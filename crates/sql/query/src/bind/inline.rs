@@ -3,19 +3,24 @@
 //! The body is first bound by itself. **If that fails, or shows anything that could tell a call from the body, the
 //! call stays**, and raises its errors if and when it is run. A plan is bound again whenever the catalog changes, so
 //! it never outlives the function.
+//!
+//! A call for a value stays a call until the whole statement is bound, so the levels of aggregates, the keys of groups
+//! and the columns that a view can update are those of the statement as it was written.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_catalog::{Function, IndexSource, Language, Returns};
+use tidepool_catalog::{Function, IndexSource, Language, ObjectId, Returns};
 use tidepool_types::{CastContext, Result, Type, Volatility};
 
 use super::scope::Column;
 use super::{Binder, Clause, Confinement, Derivation, Query, Typed};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Node, SetCall};
+use crate::parse::with_room;
 use crate::plan::becomes_null;
 use crate::{Environment, parse};
 
@@ -24,10 +29,13 @@ pub(super) const MAX_INLINED_DEPTH: usize = 4;
 /// An argument is copied to each place that reads it.
 const MAX_INLINED_SIZE: usize = 400;
 
+/// With the domain of its parameter.
+type Argument = (Typed, Option<ObjectId>);
+
 /// The call whose body is being bound.
 pub struct Inlined {
     function: Arc<Function>,
-    arguments: Vec<Typed>,
+    arguments: Vec<Argument>,
     /// A view that the body reads lies behind another, and does not see the arguments.
     barrier: Option<usize>,
 }
@@ -40,17 +48,17 @@ impl Inlined {
     ) -> Rc<Inlined> {
         let typed = arguments
             .zip(function.inputs())
-            .map(|(expr, input)| expr.typed(input.data_type.without_typmod()));
+            .map(|(expr, input)| (expr.typed(input.data_type.without_typmod()), input.domain));
         Rc::new(Inlined { function: function.clone(), arguments: typed.collect(), barrier })
     }
 
     /// `$number`.
-    pub fn numbered(&self, number: i32) -> Option<Typed> {
+    pub fn numbered(&self, number: i32) -> Option<Argument> {
         self.arguments.get((number as usize).wrapping_sub(1)).cloned()
     }
 
     /// The argument that a dotted name starts with, and the names of the fields that follow.
-    pub fn named<'n, 's>(&self, names: &'n [&'s str]) -> Option<(Typed, &'n [&'s str])> {
+    pub fn named<'n, 's>(&self, names: &'n [&'s str]) -> Option<(Argument, &'n [&'s str])> {
         let find = |name: &str| {
             Some(self.arguments[self.function.inputs().position(|it| it.name == name)?].clone())
         };
@@ -62,25 +70,69 @@ impl Inlined {
                 Some((found, fields))
             }
             [name, fields @ ..] => find(name)
-                .filter(|it| fields.is_empty() || it.data_type.fields().is_some())
+                .filter(|it| fields.is_empty() || it.0.data_type.fields().is_some())
                 .zip(Some(fields)),
             [] => None,
         }
     }
 }
 
+/// The calls that may be replaced, each by the address of its own copy of the function, with the body's expression.
+#[derive(Default)]
+pub struct Bodies(BTreeMap<*const Function, (Arc<Function>, Expr)>);
+
+impl Bodies {
+    pub fn replace_calls(&self, expr: &mut Expr) {
+        if self.0.is_empty() {
+            return;
+        }
+        with_room(|| expr.arguments_mut().iter_mut().for_each(|it| self.replace_calls(it)));
+        if let Expr::Apply(Operation::Deferred(Deferred::Function(function)), arguments) = expr
+            && let Some((_, body)) = self.0.get(&Arc::as_ptr(function))
+            && arguments.iter().all(|it| it.is_plain() && !has_operand(it))
+            && arguments.iter().all(|it| it.size() <= MAX_INLINED_SIZE)
+        {
+            let mut body = body.clone();
+            body.replace(&mut |part| {
+                if let Expr::Parameter(at) = part { arguments.get(*at).cloned() } else { None }
+            });
+            if body.size() <= MAX_INLINED_SIZE {
+                *expr = body;
+            }
+        }
+    }
+}
+
+/// It would be taken for the operand of something in the body.
+fn has_operand(argument: &Expr) -> bool {
+    argument.any(&mut |part| matches!(part, Expr::Operand))
+}
+
 impl Binder<'_> {
+    /// The outermost level that an aggregate can belong to. To a body, its caller's columns are only arguments.
+    pub(super) fn outermost_level(&self) -> usize {
+        self.inlined().and_then(|it| it.barrier).unwrap_or(0)
+    }
+
+    /// What a call must name for [`Bodies::replace_calls`] to replace it, if it may be.
+    pub(super) fn mark_for_inlining(
+        &mut self,
+        function: &Arc<Function>,
+        arguments: &[Expr],
+    ) -> Option<Arc<Function>> {
+        let body = self.value_of_body(function, arguments)?;
+        let own = Arc::new(Function::clone(function));
+        self.bodies.0.insert(Arc::as_ptr(&own), (own.clone(), body));
+        Some(own)
+    }
+
     pub(super) fn inlined(&self) -> Option<&Inlined> {
         self.inlined.as_deref().filter(|it| it.barrier == self.barrier)
     }
 
     /// The body's one expression, for a call in a condition, where it may open an index, or one that a query makes for each row.
     /// An UPDATE that calls nothing needs no snapshot, and may be an increment.
-    pub(super) fn inline_value(
-        &mut self,
-        function: &Arc<Function>,
-        arguments: &[Expr],
-    ) -> Option<Expr> {
+    fn value_of_body(&self, function: &Arc<Function>, arguments: &[Expr]) -> Option<Expr> {
         let is_condition =
             matches!(self.levels.last()?.clause, Clause::Plain("WHERE" | "JOIN conditions"));
         let is_for_each_row = arguments.iter().any(|it| it.reads(|_| true))
@@ -96,12 +148,12 @@ impl Binder<'_> {
         let Returns::Value(result) = &function.returns else { return None };
         if function.returns_set
             || !(is_condition || is_for_each_row || is_assigned || is_in_value)
-            || !arguments.iter().all(Expr::is_plain)
+            || arguments.iter().any(Expr::has_subquery)
         {
             return None;
         }
         let body = self.body_of(function, arguments)?;
-        let mut expr = self.try_body(function, &body, |binder, Query { node, mut columns }| {
+        let expr = self.try_body(function, &body, |binder, Query { node, mut columns }| {
             let mut value = columns.pop().filter(|_| columns.is_empty())?.value;
             match (node.kind, &node.inputs[..]) {
                 (Kind::Unit, _) => {}
@@ -110,7 +162,9 @@ impl Binder<'_> {
                 }
                 _ => return None,
             }
-            binder.as_result(value, &result.without_typmod()).ok().flatten()
+            let mut expr = binder.as_result(value, &result.without_typmod()).ok().flatten()?;
+            binder.bodies.replace_calls(&mut expr);
+            Some(expr)
         })?;
         let passes_null = |at| becomes_null(&expr, &|part| *part == Expr::Parameter(at));
         if expr.volatility() > function.volatility.min(Volatility::Stable)
@@ -121,10 +175,7 @@ impl Binder<'_> {
         {
             return None;
         }
-        expr.replace(&mut |part| {
-            if let Expr::Parameter(at) = part { arguments.get(*at).cloned() } else { None }
-        });
-        (expr.size() <= MAX_INLINED_SIZE).then_some(expr)
+        Some(expr)
     }
 
     /// The body's query, with its rows in `columns`, for a call in FROM.
@@ -147,27 +198,17 @@ impl Binder<'_> {
             return Ok(None);
         }
         let Some(body) = self.body_of(function, arguments) else { return Ok(None) };
-        let is_lateral = arguments.iter().any(|it| it.reads(|_| true));
         let fits = self.try_body(function, &body, |binder, query| {
-            // An aggregate of an outer query's columns alone would belong to that query.
-            let (mut is_volatile, mut has_stray_aggregate) = (false, false);
-            let others = binder
-                .subqueries
-                .iter()
-                .map(|it| &it.node)
-                .chain(binder.ctes.iter().map(|it| &it.node));
-            for tree in others.chain([&query.node]) {
-                is_volatile |= tree.is_volatile();
+            let others = binder.subqueries.iter().map(|it| &it.node);
+            let trees = others.chain(binder.ctes.iter().map(|it| &it.node)).chain([&query.node]);
+            let mut is_same_query = true;
+            for tree in trees {
+                is_same_query &= !tree.is_volatile();
+                // Equal arguments would make one key of two.
                 tree.for_each(&mut |node| {
-                    if let Kind::Aggregate(_) = node.kind {
-                        node.kind.each_expr(&mut |it| {
-                            has_stray_aggregate |=
-                                it.any(&mut |it| matches!(it, Expr::Parameter(_)))
-                        });
-                    }
+                    is_same_query &= !matches!(&node.kind, Kind::Aggregate(it) if it.sets.len() > 1)
                 });
             }
-            let is_same_query = !(is_volatile || is_lateral && has_stray_aggregate);
             binder.filling(query, columns).ok().flatten().filter(|_| is_same_query).map(drop)
         });
         if fits.is_none() {
@@ -198,12 +239,9 @@ impl Binder<'_> {
             && function.collation.is_none()
             && function.result_domain.is_none()
             && !function.is_polymorphic();
-        // It would be taken for the operand of something in the body.
-        let has_operand =
-            arguments.iter().any(|it| it.any(&mut |part| matches!(part, Expr::Operand)));
         let is_guarded =
             !self.guarding.is_empty() || self.environment.confinement != Confinement::Off;
-        if self.inlining == 0 || !is_simple || has_operand || is_guarded {
+        if self.inlining == 0 || !is_simple || arguments.iter().any(has_operand) || is_guarded {
             return None;
         }
         let mut statements = parse(&function.body).ok().filter(|it| it.len() == 1)?;

@@ -28,6 +28,7 @@ mod scope;
 mod security;
 mod select;
 mod sets;
+mod spelling;
 mod subquery;
 mod subscript;
 pub mod syntax;
@@ -134,6 +135,7 @@ pub struct Binder<'a> {
     /// How many more calls within each other may be replaced by their bodies.
     inlining: usize,
     inlined: Option<Rc<inline::Inlined>>,
+    bodies: inline::Bodies,
     needs: Needs,
     /// What has been found so far, if that is what this binding is for.
     meaning: Option<Box<meaning::Meaning>>,
@@ -252,6 +254,7 @@ impl<'a> Binder<'a> {
             has_folded_call: false,
             inlining: 0,
             inlined: None,
+            bodies: inline::Bodies::default(),
             meaning: None,
         }
     }
@@ -319,12 +322,12 @@ impl<'a> Binder<'a> {
         self.note_columns_read();
         self.needs.columns.sort_unstable();
         self.needs.columns.dedup();
-        let Binder { subqueries, ctes, labels, partitioned, .. } = self;
-        Ok((
-            Program { root, outputs, subqueries, ctes, labels, partitioned, ..Program::default() },
-            self.parameters,
-            self.needs,
-        ))
+        let Binder { subqueries, ctes, labels, partitioned, bodies, .. } = self;
+        let mut program =
+            Program { root, outputs, subqueries, ctes, labels, partitioned, ..Program::default() };
+        program
+            .for_each_mut(&mut |node| node.kind.each_expr_mut(&mut |it| bodies.replace_calls(it)));
+        Ok((program, self.parameters, self.needs))
     }
 
     pub fn new_slot(&mut self, label: &str) -> Slot {

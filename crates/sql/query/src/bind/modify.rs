@@ -116,7 +116,7 @@ impl Binder<'_> {
 
     /// WHERE CURRENT OF: each part of the primary key equals that of the cursor's row.
     fn current_of(&mut self, cursor: &str, of: &TableSlots) -> Result<Vec<Expr>> {
-        if of.table.primary_key.is_none() || self.level().target_view.is_some() {
+        if !of.has_valid_key() || self.level().target_view.is_some() {
             return Err(SqlError::unsupported(
                 "WHERE CURRENT OF on a view, or a table with no primary key",
             ));

@@ -4,9 +4,7 @@
 use std::sync::Arc;
 
 use tidepool_catalog::{self as catalog, ObjectId};
-use tidepool_types::{
-    Cast, CastContext, Function, Parameter, Result, Signature, SqlState, Type, choose,
-};
+use tidepool_types::{Cast, CastContext, Function, Parameter, Result, Signature, SqlState, Type};
 
 use super::Binder;
 use super::call::{Arguments, Candidate, PARAMETER_NAMES, SEQUENCE_FUNCTIONS};
@@ -83,8 +81,8 @@ impl<'a> Binder<'a> {
             earlier.any(|it| it.1.wants_the_same(signature, types.len()))
         };
         let visible: Vec<_> = rivals.iter().filter(|it| !is_hidden(it)).collect();
-        match (choose(name, visible.iter().map(|it| &it.1), &types), fallback) {
-            (Ok(chosen), _) => Ok(visible[chosen.index].2.clone()),
+        match (arguments.choose(name, &Vec::from_iter(visible.iter().map(|it| &it.1))), fallback) {
+            (Ok(chosen), _) => Ok(visible[chosen].2.clone()),
             (Err(error), Some(fallback)) if error.state == SqlState::UNDEFINED_FUNCTION => {
                 Ok(fallback)
             }

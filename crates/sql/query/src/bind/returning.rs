@@ -25,9 +25,14 @@ impl Binder<'_> {
         is_merge: bool,
     ) -> Result<Returning> {
         let Some(clause) = clause else { return Ok(Returning::default()) };
-        let [old, is_kept, action] = ["old", "new", "merge_action()"].map(|it| self.new_slot(it));
+        let [old, is_kept, action, old_partition] =
+            ["old", "new", "merge_action()", "old.tableoid"].map(|it| self.new_slot(it));
         let own_items = self.level().items.len();
         self.add_old_and_new(clause, of, old, is_kept)?;
+        for item in &mut self.level().items[own_items..] {
+            let is_old = item.presence == Some(old);
+            item.partition = of.partition().map(|new| if is_old { old_partition } else { new });
+        }
         if is_merge {
             // `*` gives the source's columns first.
             self.level().items[..own_items].rotate_left(1);
@@ -41,7 +46,8 @@ impl Binder<'_> {
         self.level().items.truncate(own_items);
         let is_read = [old, is_kept, action].iter().any(|slot| self.named.contains(slot));
         let shape = || super::row_type(of.table.id, &of.table.name, &of.table.columns);
-        let aftermath = is_read.then(|| Aftermath { old, is_kept, action, shape: shape() });
+        let aftermath =
+            is_read.then(|| Aftermath { old, old_partition, is_kept, action, shape: shape() });
         Ok(Returning { columns, aftermath })
     }
 

@@ -28,7 +28,10 @@ impl Binder<'_> {
         if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) {
             return Err(crate::parse::too_deep());
         }
-        Ok(bound)
+        Ok(match node {
+            NodeEnum::ColumnRef(_) | NodeEnum::TypeCast(_) => bound,
+            _ => self.marked_as_written(bound),
+        })
     }
 
     pub(super) fn expressions(&mut self, nodes: &[ast::Node]) -> Result<Vec<Typed>> {
@@ -99,11 +102,13 @@ impl Binder<'_> {
 
     fn parameter(&mut self, parameter: &ast::ParamRef) -> Result<Typed> {
         let number = parameter.number;
-        if let Some(argument) = self.inlined().and_then(|it| it.numbered(number)) {
+        if let Some((argument, domain)) = self.inlined().and_then(|it| it.numbered(number)) {
+            self.last_domain = domain;
             return Ok(argument);
         }
         let named = self.variables.and_then(|known| known.resolve(&[&format!("${number}")]));
         if let Some((index, data_type)) = named {
+            self.last_domain = self.variables.and_then(|known| known.domain(index));
             return Ok(self.with_present_columns(self.variable(index, data_type)));
         }
         let is_fixed = self.variables.is_some() || self.has_fixed_parameters;
@@ -123,6 +128,7 @@ impl Binder<'_> {
             self.parameters[index] = base;
         }
         self.note(-1, super::meaning::Referent::Parameter(index, 1));
+        self.last_domain = self.variables.and_then(|known| known.domain(index));
         Ok(self.with_present_columns(self.variable(index, self.parameters[index].clone())))
     }
 
@@ -157,9 +163,10 @@ impl Binder<'_> {
             return Err(SqlError::unsupported(format_args!("a cast of a literal to {to}")));
         }
         self.infer_domain(&value.expr, domain);
+        let changes_type = value.data_type != to;
         let value =
             self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))?;
-        self.admitted(value, domain)
+        self.admitted(if changes_type { self.marked_as_written(value) } else { value }, domain)
     }
 
     fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Typed> {
@@ -386,7 +393,8 @@ impl Binder<'_> {
             && let Some(NodeEnum::String(name)) = &first.node
             && let Some(column) = self.column_of_row(written, &value, &name.sval)
         {
-            return self.part_of(column, rest);
+            self.last_domain = self.domain_of_column(&column);
+            return self.part_of(column.value, rest);
         }
         self.part_of(self.with_aliases(written, value), steps)
     }

@@ -40,6 +40,8 @@ pub struct Level {
     pub lockable: Vec<Text>,
     pub aggregates: Vec<AggregateCall>,
     pub groupings: Vec<(Slot, Vec<Expr>)>,
+    /// See `spelling.rs`.
+    pub has_grouping_sets: bool,
     pub named_windows: Vec<ast::WindowDef>,
     /// The keys of windows that might differ if they were bound again.
     pub window_keys: Vec<(NodeEnum, Typed)>,
@@ -61,6 +63,8 @@ pub struct Item {
     pub row_type: Option<Type>,
     /// NULL exactly when an outer join has found no row of it.
     pub presence: Option<Slot>,
+    /// Of `old` and `new` in RETURNING, if the table has partitions.
+    pub partition: Option<Slot>,
     /// It is a function of one column, which its name stands for too.
     pub is_scalar: bool,
     /// If it is a function that returns a named type of rows.
@@ -138,6 +142,7 @@ impl Item {
             row_type: None,
             result_row: None,
             presence: None,
+            partition: None,
             is_scalar: false,
             added_columns: Vec::new(),
             number: None,
@@ -290,11 +295,11 @@ impl Binder<'_> {
         written: &NodeEnum,
         row: &Typed,
         name: &str,
-    ) -> Option<Typed> {
+    ) -> Option<Column> {
         let NodeEnum::ColumnRef(reference) = written else { return None };
         let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten()?;
         let column = item.columns.iter().find(|it| it.name == name)?;
-        (!item.is_scalar && item.whole_row().expr == row.expr).then(|| column.value.clone())
+        (!item.is_scalar && item.whole_row().expr == row.expr).then(|| column.clone())
     }
 
     fn missing_item(&self, name: &str) -> SqlError {
@@ -394,18 +399,23 @@ impl Binder<'_> {
                 .of([])
             }
             _ if let Some(slot) = partition => Expr::Slot(slot),
-            Some(slot) => Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, oid]),
+            Some(slot) => {
+                let oid = item.partition.map_or(oid, Expr::Slot);
+                Operation::Case.of([Expr::Slot(slot).null_test(), Expr::NULL, oid])
+            }
             None => oid,
         };
         Some(Column::new("tableoid", oid.typed(Type::Oid)))
     }
 
-    fn find_variable(&self, names: &[&str]) -> Result<Option<Typed>> {
+    fn find_variable(&self, names: &[&str]) -> Result<Option<Column>> {
+        let last = names.last().copied().unwrap_or_default();
+        let part = |(value, domain), fields: &[&str]| {
+            let whole = Column { domain, ..Column::new(last, value) };
+            fields.iter().try_fold(whole, |row, name| field(self.catalog, row.value, name))
+        };
         if let Some((argument, fields)) = self.inlined().and_then(|it| it.named(names)) {
-            return fields
-                .iter()
-                .try_fold(argument, |row, name| field(self.catalog, row, name))
-                .map(Some);
+            return part(argument, fields).map(Some);
         }
         let Some(variables) = self.variables.filter(|_| self.barrier.is_none()) else {
             return Ok(None);
@@ -415,11 +425,9 @@ impl Binder<'_> {
             if length < names.len() && !matches!(data_type, Type::Record(_)) {
                 continue;
             }
-            let variable = self.variable(index, data_type);
-            return names[length..]
-                .iter()
-                .try_fold(variable, |row, name| field(self.catalog, row, name))
-                .map(|input| Some(self.with_present_columns(input)));
+            let found =
+                part((self.variable(index, data_type), variables.domain(index)), &names[length..])?;
+            return Ok(Some(Column { value: self.with_present_columns(found.value), ..found }));
         }
         Ok(None)
     }
@@ -447,8 +455,9 @@ impl Binder<'_> {
         let last = names.last().copied().unwrap_or_default();
         if syntax::ends_with_star(&reference.fields) {
             let item = self.find_item(&names)?.map(Item::whole_row);
-            let row =
-                item.or(self.find_variable(&names)?).ok_or_else(|| self.missing_item(last))?;
+            let row = item
+                .or(self.find_variable(&names)?.map(|it| it.value))
+                .ok_or_else(|| self.missing_item(last))?;
             return Ok(Column::new(last, row));
         }
         let precedence = self
@@ -458,7 +467,7 @@ impl Binder<'_> {
         if precedence == Precedence::Variable
             && let Ok(Some(variable)) = self.find_variable(&names)
         {
-            return Ok(Column::new(last, variable));
+            return Ok(variable);
         }
         match (self.find_column(&names)?, self.find_variable(&names)) {
             (Some(_), Ok(Some(_))) if precedence == Precedence::Neither => {
@@ -468,7 +477,7 @@ impl Binder<'_> {
             }
             (Some(column), _) => Ok(column),
             (None, variable) => match (variable?, &names[..]) {
-                (Some(variable), _) => Ok(Column::new(last, variable)),
+                (Some(variable), _) => Ok(variable),
                 (None, [.., item, _]) if self.find_item(&names[..names.len() - 1])?.is_none() => {
                     Err(self.missing_item(item))
                 }
@@ -554,7 +563,7 @@ fn only_named<'c>(
 }
 
 /// `(row).name`.
-pub fn field(catalog: &Catalog, row: Typed, name: &str) -> Result<Typed> {
+pub fn field(catalog: &Catalog, row: Typed, name: &str) -> Result<Column> {
     let of = &row.data_type;
     if !matches!(of, Type::Record(_)) {
         if tidepool_types::Function::resolve(name, std::slice::from_ref(of)).is_ok() {
@@ -577,14 +586,17 @@ pub fn fields(catalog: &Catalog, row: Typed) -> Result<Vec<Column>> {
     let Some(fields) = row.data_type.fields() else {
         bail!(WRONG_OBJECT_TYPE, "type {} is not composite", row.data_type);
     };
-    let column = |(index, (name, _)): (usize, &(Text, Type))| {
-        Column::new(name.clone(), field_at(catalog, &row, index))
-    };
-    Ok(fields.iter().enumerate().map(column).collect())
+    Ok((0..fields.len()).map(|index| field_at(catalog, &row, index)).collect())
 }
 
-fn field_at(catalog: &Catalog, row: &Typed, index: usize) -> Typed {
-    let of = row.data_type.fields().unwrap_or_default()[index].1.clone();
+fn field_at(catalog: &Catalog, row: &Typed, index: usize) -> Column {
+    let Type::Record(Some(shape)) = &row.data_type else { unreachable!("it has a field") };
+    let (name, of) = shape.fields[index].clone();
+    let domain = match shape.origins.get(index) {
+        Some(&Some((table, at))) => catalog.domain_of_column((ObjectId(table), at)),
+        _ => catalog.domains_of_row(ObjectId(shape.oid)).get(index).copied().flatten(),
+    };
     let collation = Derivation::of_field(catalog, &row.data_type, index);
-    Typed { collation, ..Operation::Field(index).of([row.expr.clone()]).typed(of) }
+    let value = Typed { collation, ..Operation::Field(index).of([row.expr.clone()]).typed(of) };
+    Column { domain, ..Column::new(name, value) }
 }

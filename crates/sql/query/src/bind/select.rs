@@ -8,7 +8,7 @@ use tidepool_types::{KeyOrder, Result, SqlError, Text, Type, Value, bail};
 use super::scope::Column;
 use super::syntax::{self, each, inner, optional, required};
 use super::{Binder, Clause, Query, Typed};
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Aggregate, JoinKind, Kind, Lock, LockTarget, Node, SetCall, SortKey};
 use crate::redo::Redo;
 
@@ -78,6 +78,7 @@ impl Binder<'_> {
 
     fn select(&mut self, select: &ast::SelectStmt, is_for_exists: bool) -> Result<Query> {
         let mut node = self.from(&select.from_clause, None)?;
+        self.level().has_grouping_sets = each!(select.group_clause, GroupingSet).next().is_some();
         self.name_windows(&select.window_clause)?;
         let mut output = Output::new(self.target_list(&select.target_list)?);
         node = node.filtered(self.conditions(&select.where_clause, Clause::Plain("WHERE"))?);
@@ -132,6 +133,9 @@ impl Binder<'_> {
             windows.iter_mut().for_each(|window| window.each_expr_mut(&mut regroup));
             set_calls.iter_mut().for_each(|call| regroup(&mut call.call));
             outcome?;
+            if self.level().has_grouping_sets {
+                grouping.each_expr_mut(&mut super::spelling::remove_marks);
+            }
             let copies = super::once::take_repeated_aggregates(
                 &mut grouping.calls,
                 &mut windows,
@@ -332,8 +336,11 @@ impl Binder<'_> {
             node = Kind::Lock(Box::new(lock)).over([node]);
         }
         targets.truncate(visible);
+        // Grouping sets tell two columns apart by their slots.
+        let mut shown = Slots::new();
         for target in &mut targets {
-            let is_own = target.value.expr.as_slot().is_some_and(|slot| self.is_local(slot));
+            let slot = target.value.expr.as_slot();
+            let is_own = slot.is_some_and(|slot| self.is_local(slot) && shown.insert(slot));
             if !is_own && target.value.data_type != Type::Unknown {
                 self.compute(target, &mut late);
             }

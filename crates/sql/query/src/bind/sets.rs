@@ -34,19 +34,30 @@ impl Binder<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to VALUES");
         }
         let mut by_column: Vec<Vec<_>> = Vec::new();
+        let mut domains = Vec::new();
         for (index, row) in select.values_lists.iter().enumerate() {
             let items = syntax::list_items(inner(row)?)?;
             let row = self.in_clause(Clause::Plain("VALUES"), |binder| binder.row_items(items))?;
+            // A star makes several values of one item.
+            let domain_at = |at: usize| {
+                self.domain_of_node(
+                    items.get(at).filter(|_| items.len() == row.len())?.node.as_ref()?,
+                )
+            };
             if index == 0 {
                 by_column.resize(row.len(), Vec::new());
+                domains.extend((0..row.len()).map(domain_at));
             } else if row.len() != by_column.len() {
                 bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+            }
+            for (at, shared) in domains.iter_mut().enumerate() {
+                *shared = shared.filter(|it| domain_at(at) == Some(*it));
             }
             by_column.iter_mut().zip(row).for_each(|(column, value)| column.push(value));
         }
         let mut rows = vec![Vec::new(); select.values_lists.len()];
         let mut columns = Vec::new();
-        for values in by_column {
+        for (values, domain) in by_column.into_iter().zip(domains) {
             let collation = values
                 .iter()
                 .map(|value| value.collation)
@@ -54,7 +65,7 @@ impl Binder<'_> {
             let (values, common) = self.unify("VALUES", values)?;
             rows.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
             let mut column = self.new_column(&format!("column{}", columns.len() + 1), common);
-            column.value.collation = collation;
+            (column.value.collation, column.domain) = (collation, domain);
             columns.push(column);
         }
         let node = Kind::Values { rows, outputs: slots_of(&columns) }.over([]);

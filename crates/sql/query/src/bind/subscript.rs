@@ -29,9 +29,14 @@ impl Binder<'_> {
             (value, steps) = match inner(step)? {
                 NodeEnum::String(name) => {
                     self.note_field(&value.data_type, &name.sval);
-                    (scope::field(self.catalog, value, &name.sval)?, after_field)
+                    let field = scope::field(self.catalog, value, &name.sval)?;
+                    self.last_domain = field.domain;
+                    (field.value, after_field)
                 }
-                NodeEnum::AIndices(_) => (self.subscripted(value, &subscripts)?, rest),
+                NodeEnum::AIndices(_) => {
+                    self.last_domain = None;
+                    (self.subscripted(value, &subscripts)?, rest)
+                }
                 _ => return Err(SqlError::unsupported("row expansion via \"*\" in this place")),
             };
         }

@@ -54,6 +54,7 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let before = self.gathered();
         let (function, arguments, result, finish) = self.window_function(name, call)?;
+        let domain = self.last_domain.take();
         let filter = self.aggregate_filter(call)?;
         let is_aggregate = matches!(function, WindowFunction::Aggregate(_));
         if is_aggregate && arguments.is_empty() && !call.agg_star {
@@ -104,6 +105,7 @@ impl Binder<'_> {
             calls.push(call);
             output
         });
+        self.last_domain = domain;
         Ok(finish.apply(Expr::Slot(output).typed(result)))
     }
 
@@ -127,10 +129,29 @@ impl Binder<'_> {
             let result = function.result.clone();
             return Ok((WindowFunction::Aggregate(function), arguments, result, finish));
         }
-        let values = self.expressions(&call.args)?;
+        let mut values = self.expressions(&call.args)?;
         let types: Vec<_> = values.iter().map(|value| value.data_type.clone()).collect();
         let chosen = choose(name, &signatures, &types)?;
+        let Signature { parameters, result, .. } = &signatures[chosen.index];
+        let declared = Vec::from_iter(parameters.iter().map(|it| it.declared_type()));
+        let domains =
+            Vec::from_iter(call.args.iter().map(|it| self.domain_of_node(it.node.as_ref()?)));
+        let domain = super::domain::domain_standing_for(
+            &result.declared_type(),
+            &declared,
+            &types,
+            &domains,
+        );
+        if let Some(domain) = domain.and_then(|id| self.catalog.domain(id))
+            && let [_, _, default] = &mut values[..]
+            && default.data_type == Type::Unknown
+        {
+            let fitted =
+                self.cast(default.clone(), &domain.base, tidepool_types::CastContext::Assignment)?;
+            *default = self.admitted(fitted, Some(domain.id))?;
+        }
         let arguments = self.coerce_all(values, &chosen.arguments)?;
+        self.last_domain = domain;
         Ok((functions.swap_remove(chosen.index), arguments, chosen.result, Finish(None)))
     }
 

@@ -332,7 +332,7 @@ impl Operators<'_> {
         self.row.extend(self.run.read(&self.run.program.outputs));
         // A view that still guesses is lent, and its owner holds the rows back.
         if !self.run.view().is_guessing() {
-            self.run.prepare_to_wait().await?;
+            self.run.prepare_to_yield().await?;
         }
         Ok(true)
     }

@@ -327,6 +327,9 @@ impl<'p> Writing<'p> {
         let old =
             (event != Event::Insert).then(|| Value::record(aftermath.shape.clone(), old.collect()));
         run.slots[aftermath.old.0] = old.into();
+        if let Some(partition) = of.partition() {
+            run.slots[aftermath.old_partition.0] = run.slots[partition.0].clone();
+        }
         run.slots[aftermath.is_kept.0] = (event != Event::Delete).then_some(true).into();
         run.slots[aftermath.action.0] = event.name().into();
     }

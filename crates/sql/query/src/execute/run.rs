@@ -194,6 +194,16 @@ impl<'p> Run<'p> {
         self.mind_later_parts().await
     }
 
+    /// Before the caller gets a row. It may take any time to ask for the next.
+    pub async fn prepare_to_yield(&self) -> Result<()> {
+        let may_read_on =
+            self.locks_to_come > 0 || self.is_read_in_part && self.program.reads_between_rows;
+        if may_read_on && !self.view().has_snapshot() {
+            Box::pin(self.view().snapshot()).await?;
+        }
+        self.prepare_to_wait().await
+    }
+
     /// A wait must not let a later part find rows that were committed meanwhile.
     #[inline]
     pub async fn mind_later_parts(&self) -> Result<()> {

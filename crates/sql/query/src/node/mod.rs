@@ -41,6 +41,8 @@ pub struct Program {
     pub locking_parts: usize,
     /// Whether it scans for any row other than those that it locks by their keys.
     pub reads_without_locking: bool,
+    /// Whether it may read a table after it has given a row.
+    pub reads_between_rows: bool,
     /// Whether it may want fewer rows of a lock than that lock's own LIMIT allows.
     pub may_abandon_locking: bool,
     /// Whether a foreign key that holds in its midst may not at its end: see `plan/early_checks.rs`.

@@ -122,6 +122,13 @@ pub enum KeyTerm {
 }
 
 impl TableSlots {
+    /// Whether a primary key tells all its rows apart. One that was added to ONLY a partitioned table does not yet.
+    pub fn has_valid_key(&self) -> bool {
+        let mut leaves = self.partitions.iter().flat_map(|all| all.leaves.values());
+        self.table.primary_key.is_some()
+            && leaves.all(|leaf| leaf.table.key_columns() == self.table.key_columns())
+    }
+
     pub fn column(&self, position: impl Into<usize>) -> Slot {
         Slot(self.first.0 + position.into())
     }

@@ -33,8 +33,11 @@ impl Kind {
             Kind::Recursive { round, .. } => _ = slots.insert(*round),
             Kind::Modify(modify) => {
                 slots.extend(modify.of.all());
-                slots
-                    .extend(modify.aftermath.iter().flat_map(|it| [it.old, it.is_kept, it.action]));
+                if let Some(Aftermath { old, old_partition, is_kept, action, shape: _ }) =
+                    &modify.aftermath
+                {
+                    slots.extend([old, old_partition, is_kept, action]);
+                }
                 match &modify.action {
                     Action::Insert {
                         conflict: Some(Conflict { update: Some(update), .. }),
@@ -124,6 +127,17 @@ macro_rules! each_expr {
             }
         }
 
+        impl Aggregate {
+            pub fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
+                let Aggregate { keys, calls, .. } = self;
+                keys.$iter().for_each(|(_, expr)| visit(expr));
+                for AggregateCall { arguments, filter, order, .. } in calls {
+                    arguments.$iter().chain(filter).for_each(&mut *visit);
+                    order.$iter().for_each(|SortKey { expr, .. }| visit(expr));
+                }
+            }
+        }
+
         impl Access {
             pub fn $name(&$($mutable)? self, visit: &mut dyn FnMut(&$($mutable)? Expr)) {
                 let Access { equal, lower, upper, like, searches, choices, .. } = self;
@@ -166,13 +180,7 @@ macro_rules! each_expr {
                             keys.$iter().flat_map(|(left, right)| [left, right]).for_each(visit);
                         }
                     }
-                    Kind::Aggregate(Aggregate { keys, calls, .. }) => {
-                        keys.$iter().for_each(|(_, expr)| visit(expr));
-                        for AggregateCall { arguments, filter, order, .. } in calls {
-                            arguments.$iter().chain(filter).for_each(&mut *visit);
-                            order.$iter().for_each(|SortKey { expr, .. }| visit(expr));
-                        }
-                    }
+                    Kind::Aggregate(aggregate) => aggregate.$name(visit),
                     Kind::Window(window) => {
                         let Window { partition, order, calls } = &$($mutable)? **window;
                         partition.$iter().for_each(&mut *visit);

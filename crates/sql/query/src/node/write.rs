@@ -88,6 +88,7 @@ pub struct Aftermath {
     /// The row as it was, as a record of this `shape`, unless it was inserted.
     pub old: Slot,
     pub shape: Arc<tidepool_types::RecordType>,
+    pub old_partition: Slot,
     /// NULL if it was deleted.
     pub is_kept: Slot,
     pub action: Slot,

@@ -170,10 +170,9 @@ impl Planner<'_> {
         kind.each_expr(&mut |expr| is_volatile |= expr.is_volatile());
         let is_of_partition = |condition: &Expr| {
             let mut rest = condition.clone();
-            rest.replace(&mut |part| {
-                (window.partition.contains(part) && part.is_plain()).then_some(Expr::NULL)
-            });
-            !is_volatile && !rest.reads_any(&filled)
+            let is_key = |part: &Expr| window.partition.contains(part) && part.is_plain();
+            rest.replace(&mut |part| is_key(part).then_some(Expr::NULL));
+            !is_volatile && !rest.reads_any(&filled) && self.keeps_groups_whole(condition, &is_key)
         };
         let (below, above): (Vec<_>, Vec<_>) = conditions.into_iter().partition(is_of_partition);
         // A window with no keys has no Sort of its own. All its rows are peers, however its input is sorted.

@@ -48,7 +48,10 @@ impl<'a> Matcher<'a, '_> {
                     _ => (condition.subquery().and_then(|id| self.estimator.listed(id)))
                         .map_or(LIST_LENGTH, |it| it.rows),
                 };
-                let is_counted = |it: &Expr| it.arguments().last().and_then(known_length).is_some();
+                let is_counted = |it: &Expr| {
+                    it.subquery().is_none()
+                        && it.arguments().last().and_then(known_length).is_some()
+                };
                 lists.push(condition);
                 let is_few = lists.iter().all(|it| is_counted(it))
                     && found.ranges * length <= MAX_COMBINATIONS;

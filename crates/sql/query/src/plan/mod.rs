@@ -32,6 +32,7 @@ mod semi_joins;
 mod shortcut;
 mod simplify;
 mod unbinding;
+mod whole_groups;
 mod widening;
 
 pub(crate) use keys::listed_values;

@@ -59,12 +59,15 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     });
     let is_lookup =
         scans == 1 && program.partitioned.is_empty() && plain.iter().all(|scan| scan.is_by_key());
+    let mut has_parts = has_subqueries || has_ctes || !plain.is_empty();
+    program.for_each(&mut |node| has_parts |= node.inputs.len() > 1);
     let mut trees: Vec<_> = plain.iter().map(|scan| scan.of.table.tree).collect();
     // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
     let writes_first = program.ctes.iter().any(|cte| cte.writes) && !trees.is_empty() && !takes;
     program.takes_snapshot_first |= writes_first;
     program.needs_snapshot_to_wait = needs_snapshot_to_wait;
     program.reads_without_locking = reads_without_locking;
+    program.reads_between_rows = scans > 0 && has_parts;
     let locks_first = needs_snapshot_to_wait && locks_rows(program);
     trees.retain(|_| program.takes_snapshot_first || locks_first || !is_lookup);
     program.scanned_trees = trees;

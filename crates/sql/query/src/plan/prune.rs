@@ -85,7 +85,6 @@ fn is_needless(join: &Join, right: &Node, needed: &Slots) -> bool {
             index.ready && !shape.is_unreadable && !shape.is_doubtful && of.partitions.is_none();
         index.unique && is_trusted && shape.predicate.is_empty()
     });
-    table.primary_key.is_some()
-        && table.key_columns().iter().all(|&at| is_given(&Expr::Slot(of.column(at))))
+    of.has_valid_key() && table.key_columns().iter().all(|&at| is_given(&Expr::Slot(of.column(at))))
         || indexes.any(|(_, shape)| shape.parts.iter().all(is_given))
 }

@@ -169,7 +169,9 @@ impl Planner<'_> {
             Kind::Distinct(keys) => {
                 let keyed: Slots = keys.iter().filter_map(Expr::as_slot).collect();
                 let others = &node.inputs[0].filled() - &keyed;
-                let (above, below) = conditions.into_iter().partition(|it| it.reads_any(&others));
+                let is_key = |part: &Expr| keys.contains(part);
+                let (below, above) = (conditions.into_iter())
+                    .partition(|it| !it.reads_any(&others) && self.keeps_groups_whole(it, &is_key));
                 let input = self.plan(node.inputs.remove(0), below, &demand.unordered());
                 self.filtered(unordered(passing(Kind::Distinct(keys), input)), above)
             }
@@ -256,7 +258,13 @@ impl Planner<'_> {
         let (below, above) = if aggregate.sets.len() == 1 && !aggregate.keys.is_empty() {
             let calls = aggregate.calls.iter().map(|call| call.output);
             let computed = calls.chain(aggregate.groupings.iter().map(|it| it.0)).collect();
-            substitute_all(conditions, &aggregate.keys, &computed)
+            let is_key =
+                |part: &Expr| aggregate.keys.iter().any(|key| Some(key.0) == part.as_slot());
+            let (whole, splitting): (_, Vec<_>) =
+                conditions.into_iter().partition(|it| self.keeps_groups_whole(it, &is_key));
+            let (below, mut above) = substitute_all(whole, &aggregate.keys, &computed);
+            above.extend(splitting);
+            (below, above)
         } else {
             (Vec::new(), conditions)
         };

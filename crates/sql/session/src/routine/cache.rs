@@ -19,4 +19,6 @@ impl RoutineCache {
 
 /// The types are those of `Function::instance`.
 pub(super) type RoutineKey =
-    (ObjectId, Option<super::Firing>, ScopeId, Vec<Type>, Option<Collation>);
+    (ObjectId, Option<super::Firing>, ScopeId, Instance, Option<Collation>);
+/// What the polymorphic types stand for, and the domains of the parameters.
+type Instance = (Vec<Type>, Vec<Option<ObjectId>>);

@@ -136,6 +136,7 @@ impl<'a> Compiler<'a> {
             is_not_null,
             cursor,
             domain: None,
+            check: None,
             collation: None,
         };
         self.routine.variables.push(variable);
@@ -148,12 +149,12 @@ impl<'a> Compiler<'a> {
             return Ok(());
         };
         let check = Expression::for_domain(self.environment, &variable.data_type, domain)?;
-        if check.needs_host() {
+        if check.needs_host() && variable.data_type.element().is_some() {
             return Err(SqlError::unsupported(
-                "a PL/pgSQL variable of a domain whose check calls a function",
+                "a PL/pgSQL variable of a domain over an array, whose check calls a function",
             ));
         }
-        variable.domain = Some((domain, check));
+        (variable.domain, variable.check) = (Some(domain), Some(check));
         Ok(())
     }
 
@@ -443,7 +444,7 @@ impl<'a> Compiler<'a> {
         let type_of = |name: &str| {
             let slot = self.routine.look_up(self.namespace, None, name)?;
             let Variable { data_type, domain, collation, .. } = &self.routine.variables[slot];
-            Some((data_type.clone(), domain.as_ref().map(|it| it.0), *collation))
+            Some((data_type.clone(), *domain, *collation))
         };
         let found = match (self.tokens.is("rowtype"), names.split_last()) {
             (true, _) => Some(match declared() {

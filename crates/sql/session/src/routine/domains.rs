@@ -75,10 +75,19 @@ impl Frame<'_> {
     pub async fn check_result(&mut self, value: &Value, source: Option<&RecordType>) -> Result<()> {
         if let Some((domain, check)) = &self.routine.result_domain
             && self.domain_in(source, 0) != Some(*domain)
+            && !self.is_passed_through(value, *domain)
         {
             Box::pin(check.evaluate(self.session, std::slice::from_ref(value))).await?;
         }
         Ok(())
+    }
+
+    /// A polymorphic function may give back what it was given, even the NULL of an outer join.
+    fn is_passed_through(&self, value: &Value, domain: ObjectId) -> bool {
+        let was_given = |&slot: &usize| {
+            self.routine.variables[slot].domain == Some(domain) && self.values[slot] == *value
+        };
+        self.routine.is_instance && self.routine.inputs.iter().any(was_given)
     }
 
     /// That of the column from which a field comes straight.

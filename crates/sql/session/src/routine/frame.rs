@@ -76,8 +76,12 @@ impl Variables for Resolver<'_> {
     fn collation(&self, slot: Slot) -> Option<tidepool_catalog::Collation> {
         let variable = self.routine.variables.get(slot)?;
         let catalog = self.catalog;
-        let of_domain = || catalog.domain(variable.domain.as_ref()?.0)?.collation;
+        let of_domain = || catalog.domain(variable.domain?)?.collation;
         variable.collation.or(self.routine.collation).or_else(of_domain)
+    }
+
+    fn domain(&self, slot: Slot) -> Option<tidepool_catalog::ObjectId> {
+        self.routine.variables.get(slot)?.domain
     }
 
     fn stored_uses(&self) -> Option<&[tidepool_catalog::ObjectId]> {
@@ -360,7 +364,7 @@ impl<'call> Frame<'call> {
     }
 
     /// Stores a value that already has the variable's type.
-    pub fn set(&mut self, slot: Slot, value: Value) -> Result<()> {
+    pub async fn set(&mut self, slot: Slot, value: Value) -> Result<()> {
         let variable = &self.routine.variables[slot];
         if variable.is_not_null && value.is_null() {
             let name = &variable.name;
@@ -369,8 +373,8 @@ impl<'call> Frame<'call> {
                 "null value cannot be assigned to variable \"{name}\" declared NOT NULL"
             );
         }
-        if let Some((_, check)) = &variable.domain {
-            check.evaluate_now(std::slice::from_ref(&value), &self.session.context)?;
+        if let Some(check) = &variable.check {
+            Box::pin(check.evaluate(self.session, std::slice::from_ref(&value))).await?;
         }
         self.values[slot] = value;
         Ok(())
@@ -379,7 +383,7 @@ impl<'call> Frame<'call> {
     pub async fn assign(&mut self, target: &Target, value: Value, from: &Type) -> Result<()> {
         if target.field.is_none() && target.subscript.is_none() {
             let value = self.convert(value, from, &self.declared(target.slot).clone()).await?;
-            return self.set(target.slot, value);
+            return self.set(target.slot, value).await;
         }
         let subscript = match &target.subscript {
             Some(_) if self.is_jsonb(target) => {
@@ -440,7 +444,7 @@ impl<'call> Frame<'call> {
         }
         let Value::Array(array) = place else { unreachable!("a variable has its type") };
         let value = convert(value, from, element, &self.session.context)?;
-        if let Some((_, check)) = &self.routine.variables[target.slot].domain {
+        if let Some(check) = &self.routine.variables[target.slot].check {
             // A handler may catch the domain's error, and must find the variable as it was.
             let mut changed = Array::clone(array);
             Array::set(&mut changed, subscript.as_int()? as i32, value.clone())?;
@@ -529,7 +533,7 @@ impl<'call> Frame<'call> {
                 true => self.convert(record, &Type::RECORD, declared).await?,
                 false => convert(record, &Type::RECORD, declared, &self.session.context)?,
             };
-            return self.set(targets[0].slot, record);
+            return self.set(targets[0].slot, record).await;
         }
         let mut values = row.into_iter().zip(&shape.fields).map(|(value, field)| (value, &field.1));
         for target in targets {

@@ -208,7 +208,7 @@ impl<'call> Machine<'call> {
                     Some(value) => self.frame.evaluate_for(value, *slot).await?,
                     None => Value::Null,
                 };
-                self.frame.set(*slot, value)?;
+                self.frame.set(*slot, value).await?;
             }
             Operation::Perform(sql) => {
                 let prepared = self.frame.prepare(sql).await?;
@@ -257,7 +257,7 @@ impl<'call> Machine<'call> {
                 let _loan = self.frame.session.transaction().view().lend();
                 for (slot, argument) in arguments {
                     let value = self.frame.evaluate(argument).await?;
-                    self.frame.set(*slot, value)?;
+                    self.frame.set(*slot, value).await?;
                 }
             }
             Operation::Run { query, into, is_strict } => {

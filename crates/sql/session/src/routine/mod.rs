@@ -343,7 +343,9 @@ impl Session {
     fn routine(&self, function: &Function, table: Option<Firing>) -> Result<Rc<Routine>> {
         let Basis { catalog: stamp, scope } = self.binder.last_basis();
         let cache = &mut self.thread.routines.borrow_mut().0;
-        let key = (function.id, table, scope, function.instance.clone(), function.collation);
+        let domains = function.parameters.iter().filter(|_| !function.instance.is_empty());
+        let instance = (function.instance.clone(), Vec::from_iter(domains.map(|it| it.domain)));
+        let key = (function.id, table, scope, instance, function.collation);
         if let Some((_, routine)) = cache.get(&key).filter(|it| it.0 == stamp) {
             return Ok(routine.clone());
         }
@@ -461,6 +463,7 @@ fn compile(
             takes_text.then_some(tidepool_catalog::Collation::DEFAULT)
         }),
         returns_set: function.returns_set,
+        is_instance: !function.instance.is_empty(),
         only_reads: function.volatility != Volatility::Volatile,
         ..Routine::new(title)
     };
@@ -477,12 +480,16 @@ fn compile(
     let label = Some(function.name.as_str());
     for parameter in function.parameters.iter().filter(|it| !is_sql || it.mode.is_input()) {
         let slot = compiler.declare(&parameter.name, label, catalog.renewed(&parameter.data_type));
-        compiler.restrict(slot, parameter.domain.filter(|_| !is_sql))?;
+        match is_sql {
+            true => compiler.routine.variables[slot].domain = parameter.domain,
+            false => compiler.restrict(slot, parameter.domain)?,
+        }
         compiler.routine.inputs.extend(parameter.mode.is_input().then_some(slot));
         compiler.routine.outputs.extend((parameter.mode.is_output() && !is_sql).then_some(slot));
     }
     if !is_sql && !function.instance.is_empty() {
-        compiler.declare("$0", None, result.clone());
+        let slot = compiler.declare("$0", None, result.clone());
+        compiler.restrict(slot, function.result_domain)?;
     }
     if function.returns == Returns::Trigger {
         let rows = [("new", result.clone()), ("old", result.clone())];
@@ -571,6 +578,7 @@ impl Routine {
             found: 0,
             result: Type::Void,
             result_domain: None,
+            is_instance: false,
             returns_set: false,
             only_reads: false,
             guess_habit: Default::default(),

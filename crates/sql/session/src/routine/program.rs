@@ -56,6 +56,8 @@ pub(crate) struct Routine {
     pub(super) result: Type,
     /// With its check, which only a value that the body returns has to pass.
     pub(super) result_domain: Option<(ObjectId, Expression)>,
+    /// Of a polymorphic function.
+    pub(super) is_instance: bool,
     pub(super) returns_set: bool,
     /// STABLE or IMMUTABLE.
     pub(super) only_reads: bool,
@@ -81,8 +83,9 @@ pub(super) struct Variable {
     pub relation: Option<(ObjectId, String)>,
     pub is_constant: bool,
     pub is_not_null: bool,
-    /// Checks a value against the domain that it was declared with.
-    pub domain: Option<(ObjectId, Expression)>,
+    pub domain: Option<ObjectId>,
+    /// Checks a value against that.
+    pub check: Option<Expression>,
     /// From COLLATE, or the column of `%TYPE`.
     pub collation: Option<tidepool_catalog::Collation>,
     /// The query of a bound cursor, with the variables that are its parameters.
