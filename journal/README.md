@@ -194,6 +194,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 ## Testing
 
 - [The simulator: how it judges, and what it found](simulator.md)
+- [Which caveats about access are holes](caveats-about-access.md)
 - [The audit trail fails closed](audit-fails-closed.md)
 - [One auditor, one client, and planted bugs as switches](one-auditor.md)
 - [SQL in the simulator](sql-in-the-simulator.md)

@@ -1,14 +1,13 @@
-# A login to the console outlived its role
+# A dropped role's console login worked while no node answered
 
-Area: privileges. Kind: promise. Outcome: fixed.
+Area: access. Kind: security. Outcome: fixed.
 
-Shown by `privileges/console_login_outlives_role.py`.
+Found by the review of `69d893fa`: `access/console_login_outlives_its_role.py`. One paused node was enough.
 
-**Cause.** The token held only its expiry.
+**Cause.** If the role could not be checked within a second, the request was let through, so that the graphs would work in an outage.
 
-**Fix.** It also holds the role and a mark of its password, and each request asks a node whether that would still be let
-in. If no node answers, the graphs stay open and the statements do not. Tokens of older builds are no longer valid.
+**Fix.** It gets 503, after time enough to ask past a silent node. Remembering ended logins would not do: a process that was never asked knows of none.
 
-**Test.** `cluster/privileges.rs::a_login_to_the_console_ends_with_its_role`.
+**Cost.** While no node answers, only the link from `tidepool console` works.
 
-Each request of the console costs one more question to a node.
+**Test.** `the_console_admits_no_role_that_it_cannot_check` in `cluster/logins.rs`.

@@ -15,6 +15,5 @@ Smaller differences remain. Each refuses a statement, gives another error, or al
 
 - `security_invoker = 'yes'` and `= t` get 42601.
 - ON CONFLICT DO UPDATE gets 42501 for a row that a policy hides even if its WHERE is false.
-- A new foreign key finds parents that FORCE ROW LEVEL SECURITY hides from their owner, where PostgreSQL gives 23503.
 - A view that reads itself gets 54001, not 42P17, and a cursor that fetches from or closes itself gets 34000.
 - A function needs EXECUTE even in a CASE arm that is constantly false, and a view's owner needs SELECT even for a column that is not read.

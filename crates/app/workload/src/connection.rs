@@ -4,11 +4,15 @@
 //! its task, channels and allocations for each statement.
 
 use std::io::{self, ErrorKind};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use tidepool_pgclient::{Client, DataRowBody, Login, Message, Methods, ServerError, values};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tidepool_pgclient::{
+    Client, DataRowBody, Login, Message, Methods, ServerError, TLS_REQUEST, tls_config, values,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 use crate::error::Meaning;
 use crate::{Error, Target};
@@ -16,8 +20,32 @@ use crate::{Error, Target};
 /// A paused server accepts connections and says nothing.
 const LOGIN_LIMIT: Duration = Duration::from_secs(5);
 
+/// Of a server that refuses a client before it asks for a password, as for want of TLS.
+const NOT_ADMITTED: &str = "28000";
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// Uses TLS if the server offers it, but on loopback only if told to.
+async fn connect(endpoint: &str, encrypts_loopback: bool) -> io::Result<Box<dyn Socket>> {
+    static TLS: LazyLock<TlsConnector> = LazyLock::new(|| Arc::new(tls_config(None)).into());
+    let mut socket = TcpStream::connect(endpoint).await?;
+    socket.set_nodelay(true)?;
+    let server = socket.peer_addr()?.ip().to_canonical();
+    if encrypts_loopback || !server.is_loopback() {
+        socket.write_all(&TLS_REQUEST).await?;
+        match socket.read_u8().await? {
+            b'S' => return Ok(Box::new(TLS.connect(server.into(), socket).await?)),
+            b'N' => {}
+            _ => return Err(io::Error::other("the server refused the request for TLS")),
+        }
+    }
+    Ok(Box::new(socket))
+}
+
 pub(crate) struct Connection {
-    socket: TcpStream,
+    socket: Box<dyn Socket>,
     /// Holds the messages for the next exchange.
     pub client: Client,
 }
@@ -32,9 +60,8 @@ impl Connection {
         endpoint: &str,
         settings: &[(&str, &str)],
     ) -> Result<Connection, Error> {
-        let open = async {
-            let socket = TcpStream::connect(endpoint).await?;
-            socket.set_nodelay(true)?;
+        let attempt = |encrypts_loopback| async move {
+            let socket = connect(endpoint, encrypts_loopback).await?;
             let password = target.password();
             let login =
                 Login::new(&target.user, password.as_deref().map(str::as_bytes), Methods::Scram);
@@ -46,6 +73,12 @@ impl Connection {
             };
             connection.log_in(password.is_some()).await?;
             Ok(connection)
+        };
+        let open = async {
+            match attempt(false).await {
+                Err(Error::Server { code, .. }) if code == NOT_ADMITTED => attempt(true).await,
+                outcome => outcome,
+            }
         };
         let outcome = tokio::time::timeout(LOGIN_LIMIT, open).await;
         outcome
@@ -71,7 +104,7 @@ impl Connection {
     async fn flush(&mut self) -> io::Result<()> {
         self.socket.write_all(&self.client.output).await?;
         self.client.output.clear();
-        Ok(())
+        self.socket.flush().await
     }
 
     /// Sends the output before it waits.

@@ -5,6 +5,7 @@
 //! likes. The caller appends what it receives to [`Client::input`], and takes messages from there.
 
 mod login;
+mod tls;
 
 use std::fmt::{Display, Write as _};
 use std::io::{self, ErrorKind, Read, Write};
@@ -17,6 +18,7 @@ use postgres_protocol::message::frontend::{self, BindError};
 
 pub use login::{Login, Methods};
 pub use postgres_protocol::message::backend::{DataRowBody, Message};
+pub use tls::{TLS_REQUEST, tls_config};
 
 /// Starts a replication stream. `postgres-protocol` does not know it.
 const COPY_BOTH: u8 = b'W';

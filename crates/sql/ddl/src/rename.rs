@@ -307,6 +307,9 @@ impl Ddl<'_> {
             self.check_publication_owner(&object, owner)?;
             match (&object, object.schema()) {
                 (Object::Database(_), _) => self.require_database_creator()?,
+                (Object::Publication(_), _) => {
+                    catalog.require(owner, catalog.own_database(), Privileges::CREATE)?
+                }
                 (_, Some(schema)) => catalog.require(owner, schema, Privileges::CREATE)?,
                 (_, None) => {
                     catalog.require(self.role, catalog.own_database(), Privileges::CREATE)?

@@ -502,7 +502,7 @@ async fn handle_rarer(
 ) -> Result<Next> {
     match message {
         Message::Describe(Target::Statement, name) => {
-            let prepared = session.prepared(name).await?;
+            let prepared = session.described(name).await?;
             session.patiently(Session::vouch_for_catalog).await?;
             output.parameter_types(prepared.parameters());
             describe(output, session.columns_of(&prepared), &Formats::Text);

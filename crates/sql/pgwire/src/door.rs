@@ -66,8 +66,13 @@ impl Server {
             Err(panic) => Err(self.report(panic)),
         };
         match outcome {
-            Ok(packet) => {
-                let (startup_packet, socket) = (packet?, socket.detach().ok()?);
+            // The orderly end of the connection is all that acknowledges a cancel request.
+            Ok(None) => {
+                socket.close_with(&[]).await;
+                None
+            }
+            Ok(Some(startup_packet)) => {
+                let socket = socket.detach().ok()?;
                 Some(Arrival { socket, input, startup_packet, address, place, deadline })
             }
             // Health checks hang up half way.

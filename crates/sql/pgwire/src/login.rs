@@ -150,6 +150,7 @@ impl Login<'_> {
             session.enable_replication()?;
         }
         self.output.authentication(Authentication::Done, &[]);
+        session.warn_of_stale_settings();
         self.output.cancel_key(session.process_id(), cancel_secret);
         Ok(session)
     }

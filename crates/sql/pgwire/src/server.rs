@@ -40,7 +40,7 @@ pub struct ClientOptions {
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_KEY", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
-    /// Which clients must use TLS [default: remote, given any certificate; else never]
+    /// Which clients must use TLS [default: remote]
     #[arg(long, value_name = "WHEN", env = "TIDEPOOL_REQUIRE_TLS")]
     #[arg(num_args = 0..=1, default_missing_value = "always")]
     pub require_tls: Option<TlsRequirement>,
@@ -92,9 +92,7 @@ pub enum ClientCertificates {
 
 impl ClientOptions {
     pub fn tls_requirement(&self) -> TlsRequirement {
-        let has_certificate = self.tls_certificate.is_some() || self.tls_client_ca.is_some();
-        let usual = if has_certificate { TlsRequirement::Remote } else { TlsRequirement::Never };
-        self.require_tls.unwrap_or(usual)
+        self.require_tls.unwrap_or(TlsRequirement::Remote)
     }
 
     pub fn requires_tls_of(&self, client: IpAddr) -> bool {

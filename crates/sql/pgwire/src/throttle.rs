@@ -1,7 +1,7 @@
 //! Slows down whoever guesses passwords.
 //!
 //! After wrong passwords for a user from an address, the verdict on the next one is held back, for
-//! longer each time. That goes for a right one too, or silence would tell a guesser to hang up and
+//! longer each time. Up to a second, that goes for a right one too, or silence would tell a guesser to hang up at once and
 //! go on. No one is ever locked out, since anyone could then lock out an application behind a proxy.
 
 use std::collections::HashMap;
@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// For a right password. It is half of the shortest time limit that libpq allows.
+const LONGEST_ADMISSION: Duration = Duration::from_secs(1);
 const MEMORY: Duration = Duration::from_mins(15);
 const MAX_SUSPECTS: usize = 10_000;
 
@@ -40,7 +42,11 @@ impl Throttle {
         } else if earlier == 0 {
             return Duration::ZERO;
         }
-        (FIRST_PAUSE * (1 << earlier.min(16))).min(LONGEST_PAUSE)
+        (FIRST_PAUSE * (1 << earlier.min(16))).min(if is_right {
+            LONGEST_ADMISSION
+        } else {
+            LONGEST_PAUSE
+        })
     }
 }
 
@@ -59,7 +65,7 @@ mod tests {
         for number in 0..2 * MAX_SUSPECTS {
             throttle.judge(now, guesser, &number.to_string(), false);
         }
-        assert_eq!(throttle.judge(now, guesser, "clerk", true), LONGEST_PAUSE);
+        assert_eq!(throttle.judge(now, guesser, "clerk", true), Duration::from_secs(1));
         assert_eq!(throttle.judge(now, guesser, "clerk", true), Duration::ZERO);
     }
 }

@@ -165,6 +165,23 @@ impl Binder {
         Ok(prepared)
     }
 
+    /// Finds only the types of a statement that the role may not run. The result has no plan, and is bound again before any use.
+    pub fn outline(
+        &self,
+        parsed: &Rc<Parsed>,
+        types: &[Type],
+        reading: &Reading,
+    ) -> Result<Rc<Prepared>> {
+        let mut environment = self.environment_with(Some(Rc::new(reading.clone())));
+        // The path stays the role's, and with it the schemas that it may look into.
+        (environment.viewer.role, environment.confinement) =
+            (ObjectId::FIRST_ROLE, Confinement::Off);
+        let bound = self.bind_statement(parsed, &environment, types, None)?;
+        let bound = Rc::into_inner(bound).expect("it has just been made");
+        let basis = Basis { scope: ScopeId::NONE, ..bound.basis };
+        Ok(Rc::new(Prepared { basis, action: Action::Other, ..bound }))
+    }
+
     /// Binds against the catalog that was last seen.
     pub fn bind_statement(
         &self,

@@ -126,6 +126,13 @@ impl Session {
             if catalog.database(database).is_none() {
                 return Ok(Value::Null);
             }
+            if !catalog.acts_as(self.binder.role(), ObjectId::READ_ALL_STATISTICS) {
+                catalog.require(
+                    self.binder.role(),
+                    database,
+                    tidepool_catalog::Privileges::CONNECT,
+                )?;
+            }
             let objects = self.catalog.cache().objects_of(database).await?;
             let tables = objects.iter().filter(|object| matches!(object, Object::Table(_)));
             return self.size_of(tables.flat_map(Object::trees).collect()).await;

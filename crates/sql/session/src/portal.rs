@@ -42,8 +42,7 @@ impl Session {
             false => Reading::for_later(self.look_at_clock()),
         };
         let alarm = self.alarm.clone();
-        let prepared =
-            alarm.watch(pin!(self.enter_with_reading(&statement, &types, &reading))).await;
+        let prepared = alarm.watch(pin!(self.enter_or_outline(&statement, &types, &reading))).await;
         let prepared = prepared.inspect_err(|_| self.show_working(text));
         let prepared = prepared.map_err(|error| in_characters(error, text, 0))?;
         if name.is_empty() {
@@ -73,9 +72,20 @@ impl Session {
         }
         self.look_at_clock();
         let fresh = Box::pin(self.binder.prepare_again(&prepared, &self.context)).await;
+        let fresh = fresh.inspect_err(|_| self.show_working(&prepared.parsed.source));
         let fresh = fresh.map_err(|error| in_characters(error, &prepared.parsed.source, 0))?;
         self.statements.renew(name, fresh.clone());
         Ok(fresh)
+    }
+
+    /// The same, for a Describe, which needs no privileges. A statement's types never change.
+    pub async fn described(&mut self, name: &str) -> Result<Rc<Prepared>> {
+        match self.prepared(name).await {
+            Err(error) if error.state == tidepool_types::SqlState::INSUFFICIENT_PRIVILEGE => {
+                self.statements.get(name).cloned()
+            }
+            prepared => prepared,
+        }
     }
 
     /// `None` if the statement returns no rows.

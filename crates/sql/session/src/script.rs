@@ -172,6 +172,24 @@ impl Session {
         self.enter_with_reading(statement, types, &Reading::for_now(&self.context)).await
     }
 
+    /// For a statement that is kept for later. As in PostgreSQL, only the role that runs it needs the privileges.
+    pub(crate) async fn enter_or_outline(
+        &mut self,
+        statement: &Statement,
+        types: &[Type],
+        reading: &Reading,
+    ) -> Result<Rc<Prepared>> {
+        match self.enter_with_reading(statement, types, reading).await {
+            Err(error)
+                if error.state == tidepool_types::SqlState::INSUFFICIENT_PRIVILEGE
+                    && statement.parsed.needs_binding() =>
+            {
+                self.binder.outline(&statement.parsed, types, reading)
+            }
+            entered => entered,
+        }
+    }
+
     /// The only way to bind a client's statement anew. The types that it finds hold until the transaction ends.
     pub(crate) async fn enter_with_reading(
         &mut self,

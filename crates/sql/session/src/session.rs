@@ -168,7 +168,7 @@ impl Session {
         Session {
             thread: thread.clone(),
             client,
-            settings: Settings::new(catalog.clone(), login.role.id, thread.node.limit),
+            settings: Settings::new(catalog.clone(), &login.role, thread.node.limit),
             login,
             standby_read_by: None,
             alarm,

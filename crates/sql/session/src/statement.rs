@@ -204,6 +204,11 @@ pub(crate) fn in_characters(
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct ScopeId(pub u64);
 
+impl ScopeId {
+    /// No session has this one.
+    pub const NONE: ScopeId = ScopeId(u64::MAX);
+}
+
 /// What a statement was bound against. Its plan is good while both stay the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Basis {

@@ -259,7 +259,7 @@ impl Session {
         }
         let types = types.collect::<Result<Vec<_>>>()?;
         let reading = tidepool_query::Reading::for_later(&self.context);
-        let prepared = self.enter_with_reading(&statement, &types, &reading).await?;
+        let prepared = self.enter_or_outline(&statement, &types, &reading).await?;
         self.check_room_for(|| prepared.size_bytes())?;
         self.statements.add(&prepare.name, prepared, verified).map(|()| Outcome::done("PREPARE"))
     }

@@ -178,9 +178,12 @@ fn query(viewer: &Viewer, activity: &Activity) -> String {
     }
 }
 
-/// Where a session comes from is as private as its query.
-fn address(viewer: &Viewer, activity: &Activity) -> Option<std::net::SocketAddr> {
-    activity.address.filter(|_| viewer.may_watch(activity.role))
+/// Where a session comes from and what it is doing are as private as its query.
+fn private(viewer: &Viewer, activity: &Activity, mut values: Vec<Value>) -> Vec<Value> {
+    if !viewer.may_watch(activity.role) {
+        values.fill(Value::Null);
+    }
+    values
 }
 
 async fn activity(process: &Process, viewer: &Viewer) -> Rows {
@@ -188,20 +191,24 @@ async fn activity(process: &Process, viewer: &Viewer) -> Rows {
     for (member, answer) in ask_members::<Sessions>(process, || ForNode::Sessions).await {
         for Session { activity, wait } in answer.unwrap_or_default().sessions {
             let (cause, waited) = wait.unzip();
-            rows.push(row![
+            let who = row![
                 &member.name,
                 activity.process_id,
                 viewer.catalog.name_of(activity.role),
-                &activity.application,
-                address(viewer, &activity).map(|address| address.to_string()),
+                &activity.application
+            ];
+            let work = row![
+                activity.address.map(|address| address.to_string()),
                 activity.state(),
                 activity.transaction.map(|transaction| transaction.to_string()),
                 activity.transaction_began.map(Value::TimestampTz),
                 activity.query_began.map(Value::TimestampTz),
                 cause,
                 waited.map(milliseconds),
-                query(viewer, &activity),
-            ]);
+            ];
+            rows.push(
+                [who, private(viewer, &activity, work), row![query(viewer, &activity)]].concat(),
+            );
         }
     }
     rows
@@ -212,51 +219,57 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
         let wants_advisory = activity.advisory_locks.iter().any(|lock| !lock.is_granted);
         let cause = wants_advisory.then(|| "advisory".to_owned()).or(wait.map(|(cause, _)| cause));
         let is_lock = |cause: &str| matches!(cause, "lock" | "table_lock" | "advisory");
-        row![
+        let who = row![
             activity.database.0,
             viewer.catalog.name_of(activity.database),
             activity.process_id,
             activity.role.0,
             viewer.catalog.name_of(activity.role),
-            &activity.application,
-            address(viewer, &activity).map(|address| address.ip().to_string()),
-            address(viewer, &activity).map(|address| i32::from(address.port())),
+            &activity.application
+        ];
+        let work = row![
+            activity.address.map(|address| address.ip().to_string()),
+            activity.address.map(|address| i32::from(address.port())),
             Value::TimestampTz(activity.connected),
             activity.transaction_began.map(Value::TimestampTz),
             activity.query_began.map(Value::TimestampTz),
             cause.as_deref().map(|cause| if is_lock(cause) { "Lock" } else { "IPC" }),
             cause,
             activity.state(),
-            query(viewer, &activity),
-            "client backend",
-            Value::TimestampTz(activity.state_changed),
-            Value::Null,
-            activity.transaction.map(locks::xid),
-            Value::Null,
-            Value::Null,
-            Value::Null,
-        ]
+        ];
+        let kind = row!["client backend", Value::TimestampTz(activity.state_changed), Value::Null];
+        let rest =
+            row![activity.transaction.map(locks::xid), Value::Null, Value::Null, Value::Null];
+        let [work, kind] = [work, kind].map(|values| private(viewer, &activity, values));
+        [who, work, row![query(viewer, &activity)], kind, rest].concat()
     };
     let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
     answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()
+}
+
+fn progress_row(viewer: &Viewer, activity: &Activity, work: Vec<Value>) -> Vec<Value> {
+    let who =
+        row![activity.process_id, activity.database, viewer.catalog.name_of(activity.database)];
+    [who, private(viewer, activity, work)].concat()
 }
 
 async fn copy_progress(process: &Process, viewer: &Viewer) -> Rows {
     let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
     let make = |Session { activity, .. }| {
         let progress = activity.copy_progress?;
-        Some(row![
-            activity.process_id,
-            activity.database,
-            viewer.catalog.name_of(activity.database),
-            progress.table,
-            "COPY FROM",
-            "PIPE",
-            progress.bytes as i64,
-            0,
-            progress.rows as i64,
-            progress.excluded_rows as i64,
-        ])
+        Some(progress_row(
+            viewer,
+            &activity,
+            row![
+                progress.table,
+                "COPY FROM",
+                "PIPE",
+                progress.bytes as i64,
+                0,
+                progress.rows as i64,
+                progress.excluded_rows as i64,
+            ],
+        ))
     };
     answers.flat_map(|(_, it)| it.unwrap_or_default().sessions).filter_map(make).collect()
 }
@@ -276,24 +289,25 @@ async fn index_progress(process: &Process, viewer: &Viewer) -> Rows {
             (true, _) => "waiting for readers before marking valid",
             (false, _) => "building index: scanning table",
         };
-        rows.push(row![
-            activity.process_id,
-            activity.database,
-            viewer.catalog.name_of(activity.database),
-            progress.table,
-            progress.index,
-            if progress.is_online { "CREATE INDEX CONCURRENTLY" } else { "CREATE INDEX" },
-            phase,
-            0,
-            0,
-            0,
-            blocks as i64,
-            blocks_done as i64,
-            0,
-            progress.rows as i64,
-            0,
-            0,
-        ]);
+        rows.push(progress_row(
+            viewer,
+            &activity,
+            row![
+                progress.table,
+                progress.index,
+                if progress.is_online { "CREATE INDEX CONCURRENTLY" } else { "CREATE INDEX" },
+                phase,
+                0,
+                0,
+                0,
+                blocks as i64,
+                blocks_done as i64,
+                0,
+                progress.rows as i64,
+                0,
+                0
+            ],
+        ));
     }
     rows
 }

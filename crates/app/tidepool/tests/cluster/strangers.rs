@@ -129,7 +129,7 @@ fn off_loopback_tls_is_required_or_its_lack_is_shown() {
     assert!(!is_shown());
 
     cluster.terminate("node0");
-    let node = open_node(None);
+    let node = open_node(Some("never"));
     succeed(&mut psql(&own, "disable"));
     assert!(is_shown());
     let link = succeed(&mut cluster.tidepool(&["console"]));
@@ -143,9 +143,20 @@ fn off_loopback_tls_is_required_or_its_lack_is_shown() {
     node.terminate();
     node.finish();
 
-    let _node = open_node(Some("remote"));
+    let node = open_node(None);
     assert!(fail(&mut psql(&own, "disable")).contains("requires TLS"));
     succeed(&mut psql(&own, "require"));
     succeed(&mut psql(&"127.0.0.1", "disable"));
     assert!(!is_shown());
+    let port = cluster.config(0).get_ports()[0];
+    let workload = |action: &str, host: &dyn std::fmt::Display| {
+        let command = format!("workload {action} --endpoints {host}:{port}");
+        succeed(&mut cluster.tidepool(&crate::words(&command)))
+    };
+    workload("load --accounts 5000", &own);
+    node.terminate();
+    node.finish();
+
+    let _node = open_node(Some("always"));
+    workload("run --clients 2 --seconds 1", &"127.0.0.1");
 }

@@ -22,7 +22,8 @@ const SESSIONS_PATIENCE: Duration = Duration::from_secs(5);
 const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'";
 const HEADERS: [(HeaderName, &str); 2] =
     [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")];
-const ROLE_PATIENCE: Duration = Duration::from_secs(1);
+/// Long enough for the cluster to give up on a silent node, so that the next is asked.
+const ROLE_PATIENCE: Duration = Duration::from_secs(5);
 /// No longer than a shift.
 const LOGIN_LIFE: Duration = Duration::from_hours(8);
 /// Every wrong password takes this long, whatever was wrong, and they are tried one at a time.
@@ -146,9 +147,10 @@ async fn require_login(
                     return login_page(caller, "");
                 }
             }
-            // The graphs matter most while no node answers, and they show no one's statements.
-            _ if request.uri().path() != "/sessions" => {}
-            _ => return (StatusCode::SERVICE_UNAVAILABLE, "no node answers").into_response(),
+            _ => {
+                let complaint = "No node could check the login. `tidepool console` prints a link that needs none.";
+                return (StatusCode::SERVICE_UNAVAILABLE, complaint).into_response();
+            }
         }
     }
     (HEADERS, next.run(request).await).into_response()

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidepool_base::TreeId;
-use tidepool_catalog::{ForeignKey, Table};
+use tidepool_catalog::{ForeignKey, Privileges, Table};
+use tidepool_query::{Execution, Plan};
 use tidepool_txn::{RowKey, View};
-use tidepool_types::{Result, SqlError, Value};
+use tidepool_types::{Result, SqlError, Value, quote_identifier};
 
 use super::TableRows;
 use crate::context::Ddl;
@@ -129,5 +130,43 @@ impl Parents {
         let error =
             self.key.missing_parent(&ddl.catalog(), &self.child, values, ddl.host.context());
         ddl.session.discreetly(self.child.id, error)
+    }
+}
+
+impl Ddl<'_> {
+    /// As in PostgreSQL, a key that an owner validates finds no parent that FORCE ROW LEVEL SECURITY hides from it.
+    pub async fn require_visible_parents(&mut self, child: &Table, key: &ForeignKey) -> Result<()> {
+        let (catalog, parent) = (self.catalog(), self.table(key.parent)?);
+        let may_read = |id| catalog.require(self.role, id, Privileges::SELECT).is_ok();
+        if !(catalog.applies_policies(self.role, &parent)
+            && catalog.acts_as(self.role, parent.access.owner)
+            && may_read(parent.id)
+            && may_read(child.id))
+            || self.rows_of(child).next().await?.is_none()
+        {
+            return Ok(());
+        }
+        let [children, parents] = [child, &parent].map(|table| {
+            let name = [catalog.name_of(table.schema), &table.name].map(quote_identifier).join(".");
+            if table.partitioning.is_some() { name } else { format!("ONLY {name}") }
+        });
+        let [reference, referenced] =
+            [("c", child, &key.columns), ("p", &parent, &key.parent_columns)].map(
+                |(alias, table, columns)| {
+                    let name =
+                        |&at: &u16| format!("{alias}.{}", quote_identifier(&table.column(at).name));
+                    Vec::from_iter(columns.iter().map(name)).join(", ")
+                },
+            );
+        let orphans = tidepool_query::parse(&format!(
+            "SELECT {reference} FROM {children} c WHERE ({reference}) IS NOT NULL
+             AND NOT EXISTS (SELECT FROM {parents} p WHERE ({referenced}) = ({reference}))"
+        ))?;
+        let plan = self.enter_plan(|it| Plan::new(&orphans[0].node, it, &[], None)).await?;
+        let mut orphans = Execution::new(plan, []).with_view(self.transaction.latest_view());
+        match orphans.next(self.host).await? {
+            Some(values) => Err(Parents::new(child, key, parent).violation(self, values)),
+            None => Ok(()),
+        }
     }
 }

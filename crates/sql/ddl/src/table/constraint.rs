@@ -246,7 +246,8 @@ impl Ddl<'_> {
         // The snapshot may have a partition that is younger than those.
         self.rely_on_rows_of(key.parent).await?;
         let parents = Parents::new(table, key, self.table(key.parent)?);
-        parents.read_all(self, TableRows::seen_by(self, &view, table), Some(&view)).await
+        parents.read_all(self, TableRows::seen_by(self, &view, table), Some(&view)).await?;
+        self.require_visible_parents(table, key).await
     }
 
     async fn validate_rows(
@@ -383,6 +384,7 @@ impl Ddl<'_> {
         self.refuse_if_ignoring_keys(parent.id)?;
         if key.validated {
             self.validate_foreign_key(&table, &key).await?;
+            self.require_visible_parents(&table, &key).await?;
         }
         table.foreign_keys.push(key);
         self.session.put(table);

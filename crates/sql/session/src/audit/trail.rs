@@ -155,7 +155,12 @@ impl Session {
 
     /// For `log_statement`, to which an EXECUTE is what it runs.
     fn class_of(&self, prepared: &Prepared) -> Class {
-        match (self.executed(prepared).plan(), &prepared.parsed.node) {
+        let executed = self.executed(prepared);
+        match (executed.plan(), &prepared.parsed.node) {
+            // It was prepared by a role that may not run it, and could be anything.
+            _ if matches!(executed.action, Action::Other) && executed.parsed.needs_binding() => {
+                Class::Write
+            }
             (Some(plan), _) if plan.uses().iter().any(RelationUse::writes) => Class::Write,
             (None, Some(NodeEnum::CopyStmt(copy))) if copy.query.is_some() => Class::Write,
             (None, Some(node)) => Class::of(node),

@@ -170,8 +170,10 @@ impl Session {
             bail!(INVALID_PARAMETER_VALUE, "invalid target WAL LSN");
         }
         let slot = self.acquire_slot(name, false).await?;
+        let stored = slot.read().await?;
+        self.require_own_slot(name, stored.definition.database)?;
         let (least, target) =
-            (slot.read().await?.confirmed, target.min(current_position(self.engine()).await?));
+            (stored.confirmed, target.min(current_position(self.engine()).await?));
         if target < least {
             bail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,

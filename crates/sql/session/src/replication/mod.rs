@@ -211,6 +211,16 @@ impl Session {
         Ok(())
     }
 
+    fn require_own_slot(&self, name: &str, database: tidepool_catalog::ObjectId) -> Result<()> {
+        if database != self.login.database {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "replication slot \"{name}\" was not created in this database"
+            );
+        }
+        Ok(())
+    }
+
     async fn open_reader(
         &self,
         slot: &Rc<HeldSlot>,
@@ -219,12 +229,8 @@ impl Session {
         limit: impl FnOnce(&mut Options),
     ) -> Result<Reader> {
         let NewSlot { name, plugin, database, limit_bytes, .. } = slot.read().await?.definition;
-        if database != self.login.database {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "replication slot \"{name}\" was not created in this database"
-            );
-        } else if limit_bytes != self.slot_limit_bytes() {
+        self.require_own_slot(&name, database)?;
+        if limit_bytes != self.slot_limit_bytes() {
             slot.set_limit(self.slot_limit_bytes()).await?;
         }
         let mut viewer = self.environment().viewer;

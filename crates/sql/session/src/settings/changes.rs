@@ -102,7 +102,7 @@ impl Session {
     /// What tidepool merely lacks, and a role that is yet to come, are left for the function's calls.
     pub(crate) fn check_clause(&self, name: &str, value: &str) -> Result<()> {
         let key = name.to_ascii_lowercase();
-        self.settings.check_privilege(&key, self.binder.role())?;
+        self.settings.check_privilege_to_store(&key, self.binder.role())?;
         let Ok(definition) = definitions::find(name) else { return Ok(()) };
         match self.settings.normalize(self.context.styles, definition, value) {
             Err(_) if matches!(&*key, "role" | "session_authorization") => Ok(()),

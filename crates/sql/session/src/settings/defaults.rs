@@ -33,7 +33,7 @@ impl Session {
             let kept = if is_vouched { None } else { self.keep_audited(name, value) };
             let value = kept.as_ref().unwrap_or(value);
             if let Err(problem) = self.settings.start_with(self.context.styles, name, value) {
-                self.notice(Severity::Warning, &problem);
+                self.settings.stale.push(problem);
             }
         }
         for (name, value) in startup {
@@ -42,6 +42,13 @@ impl Session {
         }
         self.apply_settings();
         Ok(())
+    }
+
+    /// A client takes no notice before it has been told that it is logged in.
+    pub fn warn_of_stale_settings(&mut self) {
+        for problem in std::mem::take(&mut self.settings.stale) {
+            self.notice(Severity::Warning, &problem);
+        }
     }
 
     /// A setting that the role may have stored itself only adds to the audit trail. This is its value, if it would take away.
@@ -155,7 +162,7 @@ impl Session {
     ) -> Result<()> {
         let set = set.expect("the grammar requires a SET");
         let may_set = |name: &str| {
-            self.settings.check_privilege(&name.to_ascii_lowercase(), self.binder.role())
+            self.settings.check_privilege_to_store(&name.to_ascii_lowercase(), self.binder.role())
         };
         may_set(&set.name)?;
         match set.kind() {

@@ -44,6 +44,7 @@ pub(crate) struct Settings {
     /// For the roles that settings name, and that may change them.
     catalog: Rc<CatalogSession>,
     login: ObjectId,
+    was_superuser_at_login: bool,
     max_connections: usize,
 
     pub layers: Layers,
@@ -51,6 +52,8 @@ pub(crate) struct Settings {
     before: Option<Layers>,
     /// What RESET goes back to: the database's, the role's and the startup packet's.
     initial: Values,
+    /// Why stored settings no longer apply, until the client is told.
+    stale: Vec<tidepool_types::SqlError>,
     /// What the client was last told, and whether that may be out of date.
     reported: [Option<String>; REPORTED.len()],
     may_have_changed: bool,
@@ -87,14 +90,20 @@ impl Settings {
     /// Of the value of a built-in setting, which is read again and again.
     const MAX_SHORT_BYTES: usize = 64 << 10;
 
-    pub fn new(catalog: Rc<CatalogSession>, login: ObjectId, max_connections: usize) -> Settings {
+    pub fn new(
+        catalog: Rc<CatalogSession>,
+        login: &tidepool_catalog::Role,
+        max_connections: usize,
+    ) -> Settings {
         Settings {
             catalog,
-            login,
+            login: login.id,
+            was_superuser_at_login: login.superuser,
             max_connections,
             layers: Layers::default(),
             before: None,
             initial: Values::new(),
+            stale: Vec::new(),
             reported: Default::default(),
             may_have_changed: true,
             recent_reports: Vec::new(),
@@ -229,7 +238,19 @@ impl Settings {
     }
 
     pub fn check_privilege(&self, key: &str, role: ObjectId) -> Result<()> {
-        if is_privileged(key) && !self.catalog.last_seen().is_superuser(role) {
+        if is_privileged(key) { self.require_superuser(key, role) } else { Ok(()) }
+    }
+
+    /// The same, for a value that is stored. A later release may give an unknown name a meaning, and would trust the value.
+    pub fn check_privilege_to_store(&self, key: &str, role: ObjectId) -> Result<()> {
+        match definitions::find(key) {
+            Ok(None) => self.require_superuser(key, role),
+            _ => self.check_privilege(key, role),
+        }
+    }
+
+    fn require_superuser(&self, key: &str, role: ObjectId) -> Result<()> {
+        if !self.catalog.last_seen().is_superuser(role) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{key}\"");
         }
         Ok(())
@@ -270,7 +291,9 @@ impl Settings {
             bail!(INVALID_PARAMETER_VALUE, "role \"{value}\" does not exist");
         };
         let is_member = definition.name == "role" && catalog.is_member(holder, role.id);
-        if !(is_member || holder == role.id || catalog.is_superuser(holder)) {
+        let is_superuser = catalog.is_superuser(holder)
+            && (definition.name == "role" || self.was_superuser_at_login);
+        if !(is_member || holder == role.id || is_superuser) {
             let what = definition.name.replace('_', " ");
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set {what} \"{value}\"");
         }

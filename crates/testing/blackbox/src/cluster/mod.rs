@@ -377,6 +377,8 @@ impl Cluster {
         command
             .env("TIDEPOOL_STORES", self.store_addresses().join(","))
             .env("TIDEPOOL_SECRET_FILE", self.shape.dir.join("secret"));
+        // The auditor's own client speaks no TLS.
+        command.env("TIDEPOOL_REQUIRE_TLS", "never");
         command.env("TIDEPOOL_PASSWORD", PASSWORD).env("PGPASSWORD", PASSWORD);
     }
 

@@ -79,7 +79,10 @@ pub fn certificates(sites: &mut Sites) -> Result<()> {
         cluster.kill(&[node]);
         cluster.arguments.insert(
             node,
-            flags.into_iter().chain([format!("--client-certificate={rule}")]).collect(),
+            flags
+                .into_iter()
+                .chain([format!("--client-certificate={rule}"), "--require-tls=remote".into()])
+                .collect(),
         );
         cluster.recover()?;
         let found: Vec<_> = ATTEMPTS.into_iter().filter(logs_in).collect();
