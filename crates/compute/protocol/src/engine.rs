@@ -77,6 +77,12 @@ pub trait Engine {
         Duration::MAX
     }
 
+    /// For a reading of the time of day, in microseconds: a time that is not before any which an earlier holder of
+    /// the caller's locks has got, on whichever node. Costs no message.
+    fn order_time(&self, reading: i64) -> i64 {
+        reading
+    }
+
     /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
     fn new_tree(&self) -> Result<TreeId, EngineError>;
 

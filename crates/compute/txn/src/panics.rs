@@ -147,6 +147,10 @@ impl Engine for Critical {
         critical(|| self.0.since_eviction())
     }
 
+    fn order_time(&self, reading: i64) -> i64 {
+        critical(|| self.0.order_time(reading))
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         critical(|| self.0.new_tree())
     }

@@ -164,7 +164,10 @@ impl Session {
         let catalog = CatalogSession::new(thread.catalog_of(login.database));
         let gate = crate::gate::gate_for(&catalog);
         let (clock, on_clock) = (Some(now as fn() -> i64), Some(crate::gate::clock_hook(&gate)));
-        let context = Context { random_seed: seed, clock, on_clock, ..Context::default() };
+        let engine = thread.catalog.engine().clone();
+        let order_time = Some(Rc::new(move |reading| engine.order_time(reading)) as _);
+        let context =
+            Context { random_seed: seed, clock, on_clock, order_time, ..Context::default() };
         Session {
             thread: thread.clone(),
             client,

@@ -27,6 +27,8 @@ pub struct Context {
     pub clock: Option<fn() -> i64>,
     /// Told whenever SQL reads that clock, with true, or `statement_time`, with false.
     pub on_clock: Option<Rc<dyn Fn(bool)>>,
+    /// Puts what SQL reads of that clock in order with other nodes' readings.
+    pub order_time: Option<Rc<dyn Fn(i64) -> i64>>,
     /// Without it, `regclass` and its kin know only numbers and built-in types.
     pub names: Option<Rc<dyn ObjectNames>>,
     /// Secret, and different for each connection: `gen_random_uuid()` is only as good as this.
@@ -117,7 +119,8 @@ impl Context {
 
     pub(crate) fn clock_time(&self) -> i64 {
         self.on_clock.iter().for_each(|tell| tell(true));
-        self.clock.map_or(self.statement_time, |clock| clock())
+        let reading = self.clock.map_or(self.statement_time, |clock| clock());
+        self.order_time.as_ref().map_or(reading, |order| order(reading))
     }
 
     pub fn random_bytes(&self) -> [u8; 16] {

@@ -88,6 +88,10 @@ impl Engine for LocalEngine {
         core.shard.live().map(|it| it.since_eviction()).unwrap_or_default()
     }
 
+    fn order_time(&self, reading: i64) -> i64 {
+        self.hub.shared.switch.time_of_day.order(reading)
+    }
+
     fn new_tree(&self) -> Result<TreeId, EngineError> {
         self.hub.core.lock().shard.new_tree()
     }

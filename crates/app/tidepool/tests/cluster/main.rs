@@ -15,6 +15,7 @@ mod bulk_steps;
 mod chains;
 mod checks;
 mod clients;
+mod clock_order;
 mod commands;
 mod confinement;
 mod constraints;

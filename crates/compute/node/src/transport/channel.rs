@@ -2,7 +2,7 @@
 //! transport that may lose frames. So a broken connection costs a resend and not a recovery.
 //!
 //! ```text
-//! frame = from:u32 to:u32 number:u64 acknowledged:u64 flags:u8 (section* | stamps)
+//! frame = from:u32 to:u32 number:u64 acknowledged:u64 time_of_day:i64 flags:u8 (section* | stamps)
 //! ```
 //!
 //! A long section is cut into several frames, so there is no limit to its length.
@@ -28,7 +28,8 @@ use tidepool_membership::PeerReport;
 
 use crate::transport::stopwatch::Stopwatch;
 
-pub const HEADER_BYTES: usize = 25;
+pub const HEADER_BYTES: usize = 33;
+const TIME_OF_DAY_AT: usize = 24;
 const IS_MISSING: u8 = 1;
 const IS_HURRIED: u8 = 2;
 /// Its last section goes on in the next frame.
@@ -74,6 +75,11 @@ pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
     Some((Incarnation(frame.try_get_u32_le().ok()?), Incarnation(frame.try_get_u32_le().ok()?)))
 }
 
+/// See `time_of_day.rs`.
+pub fn time_of_day_in(frame: &[u8]) -> Option<i64> {
+    frame.get(TIME_OF_DAY_AT..)?.try_get_i64_le().ok()
+}
+
 impl Frame {
     pub fn has_messages(&self) -> bool {
         self.bytes.len() > HEADER_BYTES && self.bytes[HEADER_BYTES - 1] & IS_HEARTBEAT == 0
@@ -86,6 +92,8 @@ pub struct Channel {
     peer: Incarnation,
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
+    /// For the next frames' headers.
+    pub time_of_day: i64,
     is_urgent: bool,
 
     /// The frames after number `acknowledged`. The first `transmitted` of them are on their way.
@@ -155,6 +163,7 @@ impl Channel {
         writer.put_u32_le(self.peer.0);
         writer.put_u64_le(number);
         writer.put_u64_le(self.received);
+        writer.put_i64_le(self.time_of_day);
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         writer.put_u8(flag(self.is_missing(now), IS_MISSING) | flag(self.is_hurried, IS_HURRIED));
         header
@@ -249,7 +258,7 @@ impl Channel {
         let Some((header, mut sections)) = frame.split_at_checked(HEADER_BYTES) else { return };
         let mut header = &header[2 * size_of::<Incarnation>()..];
         let (number, acknowledged, flags) =
-            (header.get_u64_le(), header.get_u64_le(), header.get_u8());
+            (header.get_u64_le(), header.get_u64_le(), frame[HEADER_BYTES - 1]);
         self.peer_is_hurried |= flags & IS_HURRIED != 0;
         (self.silence, self.is_heard) = (Duration::ZERO, true);
         self.stopwatch.count_frame(frame.len());

@@ -16,11 +16,12 @@ use tidepool_base::{Epoch, Incarnation, Moment, planted};
 use tidepool_cache::{SharedCopies, Urgency};
 use tidepool_membership::PeerReport;
 
-use crate::transport::channel::{Channel, Frame, ends_of};
+use crate::transport::channel::{Channel, Frame, ends_of, time_of_day_in};
 use crate::transport::mailbox::{Mailbox, Posted};
 use crate::transport::merge::{Merge, Part};
 use crate::transport::message::Message;
 use crate::transport::section::{Address, EVERY_SHARD, Sections, sections};
+use crate::transport::time_of_day::TimeOfDay;
 
 /// Every shard passes its ticks on, and the channels need only some.
 const LEAST_TICK: Duration = Duration::from_millis(1);
@@ -29,6 +30,7 @@ const COMPLAINT_GAP: Duration = Duration::from_millis(500);
 const LASTING_COMPLAINT: Duration = Duration::from_secs(2);
 
 pub struct Switch {
+    pub time_of_day: TimeOfDay,
     mailboxes: Box<[Mailbox]>,
     membership: RwLock<Membership>,
     merge: Mutex<Merge>,
@@ -91,6 +93,7 @@ impl Membership {
 impl Switch {
     pub fn new(shards: usize) -> Switch {
         Switch {
+            time_of_day: TimeOfDay::default(),
             mailboxes: (0..shards).map(Mailbox::new).collect(),
             membership: RwLock::default(),
             merge: Mutex::default(),
@@ -123,6 +126,7 @@ impl Switch {
             self.with_channel(peer, |channel| channel.resend(now));
         } else if !membership.is(to) {
         } else if let Some(peer) = membership.peer(from) {
+            self.time_of_day.hear(time_of_day_in(frame).unwrap_or_default());
             // Posting under the channel's lock keeps the order, whichever threads read its links.
             let post = |bytes: &[u8]| self.post(to, from, bytes, posted);
             self.with_channel(peer, |channel| channel.receive(frame, now, post));
@@ -322,6 +326,7 @@ impl Switch {
 
     fn with_channel<T>(&self, peer: &Peer, call: impl FnOnce(&mut Channel) -> T) -> T {
         let mut channel = peer.channel.lock();
+        channel.time_of_day = self.time_of_day.latest();
         let result = call(&mut channel);
         // Reading first spares the other threads' caches.
         let raise = |flag: &AtomicBool| _ = flag.load(SeqCst) || flag.swap(true, SeqCst);

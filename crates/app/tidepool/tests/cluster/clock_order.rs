@@ -1,0 +1,31 @@
+//! Times that are read under a row's lock rise with its holders, though the machines' clocks differ.
+
+use tidepool_testbed::{Background, eventually, postgres, rows};
+
+use crate::start;
+
+#[test]
+fn a_node_whose_clock_is_behind_gives_no_earlier_time_under_a_lock() {
+    let cluster = start("--nodes 2 --threads 1");
+    let in_folder = |folder: std::fs::DirEntry| folder.path().join("faketime/libfaketimeMT.so.1");
+    let mut libraries = std::fs::read_dir("/usr/lib").unwrap().flatten().map(in_folder);
+    let library = libraries.find(|it| it.exists()).expect("faketime is installed");
+    cluster.kill("node1");
+    let argv = cluster.process("node1").argv;
+    let mut node = cluster.command(&argv[0]);
+    node.args(&argv[1..]).env("LD_PRELOAD", library).env("FAKETIME", "-1");
+    node.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_DISABLE_SHM", "1");
+    let _node = Background::start(&mut node);
+    let connect = || cluster.config(1).connect(postgres::NoTls)?.batch_execute("SELECT");
+    eventually("it serves", || connect().is_ok());
+    let mut clients = [0, 1].map(|node| cluster.connect(node));
+    let tables =
+        "CREATE TABLE account AS SELECT 0 AS n; CREATE TABLE entry (n int, at timestamptz)";
+    clients[0].batch_execute(tables).unwrap();
+    for turn in 0..10 {
+        let posting = "UPDATE account SET n = n + 1; INSERT INTO entry SELECT n, clock_timestamp() FROM account";
+        clients[turn % 2].batch_execute(posting).unwrap();
+    }
+    let in_order = rows(&mut clients[0], "SELECT n FROM entry ORDER BY at, n DESC");
+    assert_eq!(in_order, Vec::from_iter((1..=10).map(|n| n.to_string())));
+}

@@ -1,0 +1,46 @@
+//! Keeping the times of day that SQL reads in causal order, though the machines' clocks differ.
+//!
+//! Each frame carries the latest time that its node has given out or heard of, as with Lamport's clocks. A row goes
+//! from one holder to the next by frames, so the next one's node has heard of all that the last one read.
+
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+
+/// A clock that is further ahead than this is wrong. To heed it would make the others stand still for as long.
+const MAX_LEAD_MICROS: i64 = 5_000_000;
+
+/// In microseconds. Zero until SQL has read a time on some node.
+#[derive(Default)]
+pub struct TimeOfDay(AtomicI64);
+
+impl TimeOfDay {
+    /// What to give out for a reading of this machine's clock.
+    pub fn order(&self, reading: i64) -> i64 {
+        let latest = self.0.fetch_max(reading, SeqCst);
+        if (reading..=reading + MAX_LEAD_MICROS).contains(&latest) { latest } else { reading }
+    }
+
+    pub(super) fn latest(&self) -> i64 {
+        self.0.load(SeqCst)
+    }
+
+    /// What this node gives out from now on is later.
+    pub(super) fn hear(&self, time: i64) {
+        if time > 0 && time >= self.latest() {
+            self.0.fetch_max(time.saturating_add(1), SeqCst);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_waits_for_one_that_is_a_little_ahead_but_not_for_a_wrong_one() {
+        let time = TimeOfDay::default();
+        time.hear(500);
+        assert_eq!([100, 600, 550].map(|reading| time.order(reading)), [501, 600, 600]);
+        time.hear(2 * MAX_LEAD_MICROS);
+        assert_eq!(time.order(700), 700);
+    }
+}

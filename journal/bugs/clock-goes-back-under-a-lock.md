@@ -1,0 +1,17 @@
+# `clock_timestamp()` went backwards from one holder of a row to the next
+
+Area: fast-paths. Kind: wrong. Outcome: fixed.
+
+A test with one node's clock 20 ms behind found it, `locks/clock_goes_back_under_a_lock.py`: half of an account's postings had an earlier time than the one before.
+
+**Cause.** Each node gave out its own machine's time.
+
+**Fix.** Each frame between nodes carries the latest time that SQL has read, and a node gives out none that is earlier (`transport/time_of_day.rs`).
+Sending the time with each release, install, offer and handover instead would have had to find every way by which a row changes hands.
+
+A lead of over five seconds is not followed, or one clock that was set wrongly would stop the others for as long. The order is then lost until they have caught up.
+And the time is in no log, so a reading is forgotten if its node dies before it has sent another frame.
+
+**Test.** `clock_order.rs` in the cluster tests.
+
+**Cost.** Eight bytes in each frame. On a node that is behind, `clock_timestamp()` may nearly stand still for as long as the clocks differ.
