@@ -8,4 +8,7 @@ The review of `69d893fa` found it, with `locks/deferred_goes_by_the_partition_an
 
 **Fix.** The plan has the named table's declaration, and passes it with each increment.
 
+Its test then hung once, beside other scripts' DDL. If *any* definition had changed since the plan was made, the increment took an ordinary lock. Now only a change of the
+partition, its ancestors or a default partition's siblings does that.
+
 **Test.** The scenario `unlike/declared-increments-of-partitions.txt`. **Cost.** None.

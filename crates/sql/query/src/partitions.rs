@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_catalog::{ObjectId, PartitionMap, Restriction, Table};
+use tidepool_catalog::{Catalog, ObjectId, PartitionBound, PartitionMap, Restriction, Table};
 use tidepool_types::{Comparison, Result, Value};
 
 use crate::Host;
@@ -117,6 +117,24 @@ impl Partitions {
             }
         }
         leaves
+    }
+
+    /// Whether a leaf is still defined as it is here, and still takes the same rows.
+    pub fn is_current(&self, leaf: ObjectId, catalog: &Catalog) -> bool {
+        let is_unchanged = |table: &Arc<Table>| {
+            let router = || self.routers.get(&table.id).map(|it| &it.table);
+            self.leaves.get(&table.id).map(|it| &it.table).or_else(router) == Some(table)
+        };
+        let has_same_rows = |table: &Arc<Table>| match &table.partition {
+            Some(it) if it.bound == PartitionBound::Default => {
+                catalog.partitions_of(it.parent).all(is_unchanged)
+            }
+            _ => true,
+        };
+        catalog.table(leaf).is_some_and(|table| {
+            let mut line = std::iter::once(table).chain(catalog.ancestors_of(leaf));
+            line.all(|it| is_unchanged(it) && has_same_rows(it))
+        })
     }
 }
 

@@ -155,7 +155,9 @@ impl Shortcut {
                 // Until it is entered, DDL may have changed the partition, or moved the row to a new one.
                 let locks = [id.writers_lock(), id.table_lock()];
                 let catalog = host.catalog_session().enter(host.transaction(), &locks).await?;
-                Ok(catalog.stamp() == *stamp && Box::pin(increment.run(host, parameters)).await?)
+                let is_current = catalog.stamp() == *stamp
+                    || scan.of.partitions.iter().all(|all| all.is_current(*id, &catalog));
+                Ok(is_current && Box::pin(increment.run(host, parameters)).await?)
             }
             Shortcut::Insert { layout, values } => {
                 let _current = host.transaction().view().make_current();
