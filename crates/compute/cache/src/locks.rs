@@ -488,6 +488,13 @@ impl LockTable {
         }
     }
 
+    pub fn rename_stand_ins(&mut self, writer: WriterId, transaction: TransactionId) {
+        let holders = self.locks.rows.values_mut().flat_map(|row| row.holders.iter_mut());
+        holders
+            .filter(|it| it.intent_of == Some(writer))
+            .for_each(|it| it.transaction = transaction);
+    }
+
     pub fn drop_idle_stand_ins(&mut self, key: &Key) {
         let Some(row) = self.locks.rows.get_mut(key) else { return };
         row.drop_idle_stand_ins();

@@ -267,3 +267,22 @@ fn forgotten_ones_do_not_take_a_node_ever_further_past_its_memory() {
     assert_eq!(refusal.expect("all were taken").code().code(), "53200");
     rows(client, "ROLLBACK PREPARED '0'");
 }
+
+#[test]
+fn a_large_one_is_the_blocker_of_those_who_waited_before_it_was_prepared() {
+    let cluster = start("--nodes 2");
+    let [mut holder, mut waiter, mut operator] = [0, 1, 1].map(|node| cluster.connect(node));
+    rows(&mut holder, "CREATE TABLE accounts (id int PRIMARY KEY, balance int)");
+    rows(&mut holder, "INSERT INTO accounts SELECT generate_series(1, 5000), 100");
+    rows(&mut holder, "SET tidepool.transaction_memory = '64kB'");
+    rows(&mut holder, "BEGIN; UPDATE accounts SET balance = balance * 2");
+    let pid = rows(&mut waiter, "SELECT pg_backend_pid()").remove(0);
+    let waiting =
+        std::thread::spawn(move || rows(&mut waiter, "DELETE FROM accounts WHERE id = 7"));
+    let mut blockers = || rows(&mut operator, &format!("SELECT pg_blocking_pids({pid})"));
+    eventually("it waits", || blockers() != ["{}"]);
+    rows(&mut holder, "PREPARE TRANSACTION 'interest'");
+    eventually("it has a blocker", || blockers() == ["{0}"]);
+    rows(&mut holder, "COMMIT PREPARED 'interest'");
+    waiting.join().unwrap();
+}

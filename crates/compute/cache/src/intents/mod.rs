@@ -156,6 +156,16 @@ impl PageCache {
     pub(crate) fn watch_all_writers(&mut self) {
         for index in self.contended_with_intents() {
             self.watch_writers(self.pool.id(index));
+            // A writer that is prepared goes on under another name, of which no watch hears.
+            for writer in self.pool.owned[index].contents.locks.awaited_writers() {
+                match self.writers.entry(writer).state {
+                    WriterState::AtWork(holder) if holder.is_prepared() => {
+                        self.pool.owned[index].contents.locks.rename_stand_ins(writer, holder)
+                    }
+                    WriterState::Ended(..) => {}
+                    _ => self.inquire(writer),
+                }
+            }
         }
     }
 
