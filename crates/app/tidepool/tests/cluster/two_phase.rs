@@ -255,6 +255,8 @@ fn forgotten_ones_do_not_take_a_node_ever_further_past_its_memory() {
     let client = &mut cluster.connect(0);
     rows(client, "CREATE TABLE documents (id int PRIMARY KEY, body text)");
     let refusal = (0..12_000).step_by(50).find_map(|first| {
+        // The first lingers, however fast the others come.
+        std::thread::sleep(std::time::Duration::from_secs((first == 50).into()));
         let ids = format!("generate_series({first}, {first} + 49)");
         _ = client
             .batch_execute(&format!("INSERT INTO documents SELECT {ids}, repeat('x', 30000)"));

@@ -13,6 +13,7 @@ use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp, TreeId};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Operator, Piece, Turn};
 use tidepool_txn::RowKey;
+use tidepool_txn::intent::Covered;
 
 use crate::Error;
 use crate::archive::{Archive, File, Segment, Series};
@@ -265,8 +266,12 @@ impl Sample {
             let (Change::Put(row), None) = (change, intent_of(change)) else { continue };
             let scan =
                 async || Ok(source.operator.scan(*tree, KeyRange::only(key.clone())).await?);
+            let is_same = |found: &[u8]| {
+                *found == row[..]
+                    || Covered::decode(found).is_some_and(|it| it.row == Some(&row[..]))
+            };
             match source.patience.persist(scan).await? {
-                Some(piece) if piece.rows.iter().any(|(_, found)| *found == row[..]) => {
+                Some(piece) if piece.rows.iter().any(|(_, found)| is_same(found)) => {
                     return Ok(false);
                 }
                 piece => misses_some |= piece.is_some(),
