@@ -10,9 +10,10 @@ changed what immutable functions return, and nothing computed their stored resul
 
 **Fix.** Tables and functions now tell whether a release before format 12 stored them. An old index, generated column or partition key
 that may reach such a function is doubtful, so the first connection computes it again (`catalog/src/old_calls.rs`). No other table is locked.
+For columns and keys that was [a mistake](upgrade-rewrote-booked-values.md), and was taken back.
 
 **Left.** Stored types don't change. Where a call's type has widened, the index keeps the old one, and a materialized view refuses REFRESH. Make those again.
 
-**Test.** `what_it_kept_of_calls_that_have_changed_is_computed_again`, in `cluster/last_release.rs`.
+**Test.** `its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept`, in `cluster/last_release.rs`.
 
 **Cost.** One rebuild. With an old index on a user's function, connecting and binding look through the catalog for its callees.

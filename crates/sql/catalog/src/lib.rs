@@ -91,7 +91,7 @@ pub use object::{
     Aggregation, Callee, Extension, Function, Language, Object, ObjectId, Parameter, ParameterMode,
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,
 };
-pub use old_calls::OldCalls;
+pub use old_calls::{Doubt, OldCalls};
 pub use outcomes::TransactionStatus;
 pub use overtaken::overtaken;
 pub use partition::{

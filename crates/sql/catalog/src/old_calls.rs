@@ -8,62 +8,61 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Answers, Catalog, ColumnDefault, Function, Index, IndexSource, Language, Object, ObjectId,
-    StoredSql, Table,
-};
+use crate::{Catalog, Function, Index, IndexSource, Language, Object, ObjectId, StoredSql, Table};
 
-/// The parts of a table that such a release has computed.
+/// The indexes of a table that such a release has filled.
+///
+/// Whether an index has such a call is a guess, so all that follows from it is a rebuild. Generated columns and
+/// partitions stay as they were written, as they do when a function is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OldCalls {
-    pub indexes: Vec<ObjectId>,
-    columns: Vec<u16>,
-    /// Its other expressions have today's answers.
-    is_rest_current: bool,
+    untried: Vec<ObjectId>,
+    unverified: Vec<ObjectId>,
+    colliding: Vec<ObjectId>,
 }
 
-impl Table {
+/// What the upgrade has made of an index that may have such a call. No query reads it until it is rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Doubt {
+    Untried,
+    /// Its expressions failed, perhaps for want of a client's settings. That says nothing against it, so it still checks writes.
+    Unverified,
+    /// Today's answers break its constraint.
+    Colliding,
+}
+
+impl OldCalls {
     /// For a definition that such a release has stored.
-    pub(crate) fn note_old_calls(&mut self) {
-        let generated = self
-            .live_columns()
-            .filter(|(_, column)| matches!(column.default, Some(ColumnDefault::Generated(_))));
-        let is_rest_current = self.answers == Answers::Current;
-        self.old_calls = Some(OldCalls {
-            indexes: self.indexes.iter().map(|it| it.id).collect(),
-            columns: generated.map(|it| it.0).collect(),
-            is_rest_current,
-        });
-        if is_rest_current && self.has_answers() {
-            self.answers = Answers::Old;
-        }
+    pub(crate) fn all_of(table: &Table) -> OldCalls {
+        OldCalls { untried: table.indexes.iter().map(|it| it.id).collect(), ..OldCalls::default() }
     }
 
-    /// Given that its answers were old: whether those of built-in functions were too.
-    pub fn had_old_built_ins(&self) -> bool {
-        !self.old_calls.iter().any(|it| it.is_rest_current)
+    pub fn set(&mut self, index: ObjectId, doubt: Option<Doubt>) {
+        for list in [&mut self.untried, &mut self.unverified, &mut self.colliding] {
+            list.retain(|&it| it != index);
+        }
+        match doubt {
+            Some(Doubt::Untried) => self.untried.push(index),
+            Some(Doubt::Unverified) => self.unverified.push(index),
+            Some(Doubt::Colliding) => self.colliding.push(index),
+            None => {}
+        }
     }
 }
 
 impl Catalog {
-    pub fn table_has_old_calls(&self, table: &Table) -> bool {
-        self.key_has_old_calls(table)
-            || table.live_columns().any(|(at, _)| self.column_has_old_calls(table, at))
-            || table.indexes.iter().any(|index| self.index_has_old_calls(table, index))
+    pub fn doubt_about(&self, table: &Table, index: &Index) -> Option<Doubt> {
+        let OldCalls { untried, unverified, colliding } = &table.old_calls;
+        let lists = [
+            (untried, Doubt::Untried),
+            (unverified, Doubt::Unverified),
+            (colliding, Doubt::Colliding),
+        ];
+        let (_, doubt) = lists.into_iter().find(|it| it.0.contains(&index.id))?;
+        index.texts().any(|text| self.reaches_changed_function(text)).then_some(doubt)
     }
 
-    pub fn index_has_old_calls(&self, table: &Table, index: &Index) -> bool {
-        table.old_calls.iter().any(|it| it.indexes.contains(&index.id))
-            && index.texts().any(|text| self.reaches_changed_function(text))
-    }
-
-    pub fn column_has_old_calls(&self, table: &Table, position: u16) -> bool {
-        table.old_calls.iter().any(|it| it.columns.contains(&position))
-            && matches!(&table.column(position).default,
-                Some(ColumnDefault::Generated(text)) if self.reaches_changed_function(text))
-    }
-
-    /// Of its partition key.
+    /// Whether such a release may have put its rows in other partitions than this one would.
     pub fn key_has_old_calls(&self, table: &Table) -> bool {
         table.partitioning.iter().flat_map(|it| &it.key).any(|part| {
             matches!(&part.source, IndexSource::Expression(text) if self.reaches_changed_function(text))
@@ -105,11 +104,20 @@ impl Catalog {
 }
 
 fn may_have_changed(function: &Function) -> bool {
+    function.inputs().any(|it| it.default.is_some() && it.data_type.is_polymorphic())
+        || function.language == Language::PlPgSql && may_name_a_record_like_a_block(function)
+}
+
+/// The name would stand before a field, and also where the record is declared.
+fn may_name_a_record_like_a_block(function: &Function) -> bool {
     let bare =
         |text: &str| text.to_lowercase().replace(|it: char| it.is_whitespace() || it == '"', "");
     let (name, body) = (bare(&function.name), bare(&function.body));
     let labels = body.split("<<").skip(1).filter_map(|rest| Some(rest.split_once(">>")?.0));
-    function.inputs().any(|it| it.default.is_some() && it.data_type.is_polymorphic())
-        || function.language == Language::PlPgSql
-            && labels.chain([name.as_str()]).any(|label| body.contains(&format!("{label}.")))
+    labels.chain([name.as_str()]).any(|label| {
+        let sequels = || body.split(label).skip(1);
+        sequels().any(|it| it.starts_with('.'))
+            && (sequels().any(|it| !it.starts_with(['.', '>']))
+                || function.parameters.iter().any(|it| bare(&it.name) == label))
+    })
 }

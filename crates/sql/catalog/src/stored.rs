@@ -20,7 +20,7 @@ use tidepool_types::{Result, SqlError, SqlState};
 
 use crate::definitions::Changes;
 use crate::{
-    Database, Errand, Grantable, Object, ObjectId, Privileges, Role, Schema, Table,
+    Database, Errand, Grantable, Object, ObjectId, OldCalls, Privileges, Role, Schema, Table,
     TableAnnotations,
 };
 
@@ -76,7 +76,10 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
     } else {
         object.map(crate::type_links::unlinked)
     };
-    let definition = encode(&Stored(&object));
+    let definition = match &object {
+        Some(Object::Table(table)) => encode(&(Stored(&object), Some(&table.old_calls))),
+        _ => encode(&Stored(&object)),
+    };
     // A view, an index or a trigger is a part of another definition, so nothing can be added at its end.
     let triggers = match &object {
         Some(Object::Table(table)) => &table.triggers[..],
@@ -168,7 +171,7 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            let Stored(mut object) =
+            let (Stored(mut object), old_calls): (_, Option<OldCalls>) =
                 postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
                     .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
@@ -205,10 +208,9 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                     table.answers = crate::Answers::Current;
                 }
             }
-            if let Some(Object::Table(table)) = &mut object
-                && table.old_calls.is_none()
-            {
-                std::sync::Arc::make_mut(table).note_old_calls();
+            if let Some(Object::Table(table)) = &mut object {
+                let table = std::sync::Arc::make_mut(table);
+                table.old_calls = old_calls.unwrap_or_else(|| OldCalls::all_of(table));
             }
             Ok(object)
         }
@@ -369,5 +371,11 @@ mod tests {
     #[test]
     fn the_last_release_is_understood() {
         tidepool_fuzz::recorded_and_padded::<Stored<Object>>("catalog", &[0; LATER_FIELDS]);
+    }
+
+    /// The feed stores tables and their columns in the middle of its own forms, where no zeros follow them.
+    #[test]
+    fn the_last_release_is_understood_where_it_embedded_a_table() {
+        tidepool_fuzz::recorded::<Stored<Table>>("embedded-tables");
     }
 }

@@ -64,8 +64,9 @@ pub struct Table {
     pub answers: Answers,
     /// Its entries in publications.
     pub listings: Vec<crate::Listing>,
-    /// `None` only in the rows of releases before format 12.
-    pub old_calls: Option<crate::OldCalls>,
+    /// Like any later field, it is stored after the table, since the feed's notes have lists of tables.
+    #[serde(with = "stored_form::omitted")]
+    pub old_calls: crate::OldCalls,
 }
 
 /// Whose answers to a table's expressions are in its generated columns, partitions and indexes.
@@ -154,7 +155,7 @@ impl Table {
             old_indexes: Some(Vec::new()),
             answers: Answers::Current,
             listings: Vec::new(),
-            old_calls: Some(Default::default()),
+            old_calls: Default::default(),
         }
     }
 

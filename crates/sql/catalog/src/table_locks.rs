@@ -13,6 +13,7 @@ const DEFINITIONS: u8 = 5;
 pub(crate) const WRITERS: u8 = 6;
 const ROW_LOCKERS: u8 = 7;
 const BUILDERS: u8 = 8;
+const UPGRADES: u8 = 14;
 const WEIGHING: u8 = 15;
 
 /// Closed by a commit that measures the definitions. See [`crate::weight`].
@@ -61,6 +62,11 @@ impl ObjectId {
     /// Closed throughout by a statement that changes a table's indexes in several transactions.
     pub fn builders_lock(self) -> TableLock {
         TableLock { space: BUILDERS, id: self.0.into() }
+    }
+
+    /// Of a database. Closed by each step of its upgrade.
+    pub fn upgrade_lock(self) -> TableLock {
+        TableLock { space: UPGRADES, id: self.0.into() }
     }
 
     /// Closed by everyone who changes a definition, and entered by no one. It keeps apart changes that

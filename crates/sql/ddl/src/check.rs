@@ -34,10 +34,17 @@ impl Ddl<'_> {
             }
         }
         let layout = self.layout_of(&table)?;
-        if let Some(Index { name, .. }) = layout.doubtful_indexes().next() {
+        let with_old_calls =
+            table.indexes.iter().filter(|it| catalog.doubt_about(&table, it).is_some());
+        if let Some(Index { name, .. }) = layout.doubtful_indexes().chain(with_old_calls).next() {
             return Ok(Some(format!(
                 "index \"{name}\" is from an earlier release, and is not used until REINDEX"
             )));
+        }
+        if catalog.ancestors_of(id).any(|it| catalog.key_has_old_calls(it))
+            && let Some(key) = self.find_misplaced_row(id).await?
+        {
+            return Ok(Some(format!("the row at key {key:?} now belongs in another partition")));
         }
         if self.have_equal_sums(&layout).await? {
             return Ok(None);
@@ -68,6 +75,20 @@ impl Ddl<'_> {
         };
         *start = batch.iter().last().map(|(key, _)| Key::from(key).successor()).unwrap_or_default();
         Ok(Some((view, batch)))
+    }
+
+    async fn find_misplaced_row(&mut self, id: ObjectId) -> Result<Option<Key>> {
+        let layout = TableLayout::for_own_query(&self.trusted_environment(), &self.table(id)?)?;
+        let (table, mut start) = (layout.table(), Key::new());
+        while let Some((_, rows)) = self.next_batch(table.tree, &mut start).await? {
+            for (key, row) in rows.iter() {
+                let values = self.decode(table, row).await?;
+                if !layout.admits(self.host, &values).await? {
+                    return Ok(Some(key.into()));
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn check_rows(

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::ObjectId;
 use tidepool_query::workers::Team;
 use tidepool_query::{Host, NodeEnum, Pending, Plan, ast};
 use tidepool_types::{SqlError, Value};
+
+use crate::UpgradeStep;
 
 macro_rules! entries {
     ($($(#[$doc:meta])* fn $name:ident($($argument:ident: $of:ty),*) -> $output:ty = $work:path;)*) => {$(
@@ -30,10 +31,8 @@ entries! {
         = crate::store_query;
     /// Runs one of [`crate::catalog_functions`].
     fn call_catalog_function(name: &'a str, arguments: &'a [Value]) -> Value = crate::call_function;
-    /// Needs no privilege, and does nothing if another connection has come first.
-    fn upgrade(table: ObjectId) -> () = crate::add_reverse_trees;
-    fn recompute_answers(table: ObjectId) -> () = crate::old_answers::recompute_answers;
-    fn give_up_answers(table: ObjectId, error: &'a SqlError) -> () = crate::old_answers::give_up_answers;
+    /// For a superuser's session. Given the `failure` of a try that would fail again, it only records that.
+    fn upgrade(step: UpgradeStep, failure: Option<&'a SqlError>) -> () = crate::upgrade::take_step;
     fn store_chunks(team: &'a Team, brief: &'a [u8]) -> () = crate::copy::store_chunks;
     fn build_share(team: &'a Team, brief: &'a [u8]) -> () = crate::bulk::build_share;
     fn sum_share(team: &'a Team, brief: &'a [u8]) -> () = crate::checksums::sum_share;

@@ -46,18 +46,19 @@ mod temporary;
 mod text;
 mod tokens;
 mod trigger;
+mod upgrade;
 mod view;
 
 pub use bulk::Loaded;
 use context::Ddl;
 pub use copy::{CopyIn, CopyOut};
 pub use entries::*;
-pub use old_answers::tables_with_old_answers;
 use syntax::kind_name;
 use tidepool_catalog::ObjectId;
 use tidepool_catalog::system::{CatalogFunction, FUNCTIONS, UNKNOWN_TYPE};
 use tidepool_query::{Host, HostFunction, NodeEnum, ast};
 use tidepool_types::{Boxed, Result, SqlError, Value, Volatility, bail};
+pub use upgrade::{UpgradeStep, upgrade_steps};
 
 const CHECK_TABLE: HostFunction = HostFunction {
     name: "tidepool_check_table",
@@ -198,16 +199,6 @@ async fn store_query(
     let mut ddl = Ddl::begin(host).await?;
     let into = syntax::required(&statement.into)?;
     Box::pin(ddl.fill_new_table(into, Ok(plan), inputs, statement.if_not_exists)).await.map(stored)
-}
-
-/// The tables that an earlier release has left in need of [`upgrade`].
-pub fn tables_to_upgrade(catalog: &tidepool_catalog::Catalog) -> Vec<ObjectId> {
-    let old = catalog.tables().filter(|it| bulk::lacks_reverse_tree(catalog, it).is_some());
-    old.map(|table| table.id).collect()
-}
-
-async fn add_reverse_trees(host: &mut dyn Host, table: ObjectId) -> Result<()> {
-    Box::pin(Ddl::begin(host).await?.add_reverse_trees(table)).await
 }
 
 /// Whether the statement has to be all of its transaction.

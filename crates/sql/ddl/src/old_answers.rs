@@ -3,18 +3,11 @@
 //! A table and all its partitions go in one transaction, which also marks them [`Answers::Current`]. So it
 //! happens once, or after a crash not at all, and the mark goes wherever a backup takes the rows.
 
-use tidepool_catalog::{Answers, Catalog, ObjectId, Table};
+use tidepool_catalog::{Answers, ObjectId, Table};
 use tidepool_query::{Acting, Host, Recomputer};
 use tidepool_types::{Result, SqlError};
 
 use crate::context::{Ddl, Found};
-
-pub fn tables_with_old_answers(catalog: &Catalog) -> Vec<ObjectId> {
-    let old = catalog.tables().filter(|it| it.answers == Answers::Old);
-    old.filter(|it| it.had_old_built_ins() || catalog.table_has_old_calls(it))
-        .map(|it| it.id)
-        .collect()
-}
 
 /// For a superuser's session. Does nothing if another has come first.
 pub async fn recompute_answers(host: &mut dyn Host, table: ObjectId) -> Result<()> {
@@ -26,8 +19,7 @@ pub async fn recompute_answers(host: &mut dyn Host, table: ObjectId) -> Result<(
         let layout =
             tidepool_query::TableLayout::new(&ddl.trusted_environment(), &ddl.table(holder)?, &[])?;
         for index in layout.doubtful_indexes().filter(|it| it.ready) {
-            let table = ddl.table(holder)?;
-            if table.is_old_index(index.id) || ddl.catalog().index_has_old_calls(&table, index) {
+            if ddl.table(holder)?.is_old_index(index.id) {
                 Box::pin(ddl.rebuild_indexes(Found { id: index.id, holder })).await?;
             }
         }

@@ -3,11 +3,12 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
-use tidepool_catalog::{ObjectId, Role};
-use tidepool_ddl::{tables_to_upgrade, tables_with_old_answers};
+use tidepool_catalog::{Catalog, ObjectId, Role};
+use tidepool_ddl::{UpgradeStep, upgrade_steps};
 use tidepool_query::OutputColumn;
-use tidepool_txn::Interrupt;
+use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Result, SqlError, Value};
 
 use crate::shared::despite_recovery;
@@ -22,28 +23,35 @@ const SETTINGS: [(&str, &str); 6] = [
     ("session_replication_role", "origin"),
     ("tidepool.confine_code", "on"),
 ];
-/// For a step that a recovery or a deadlock has ended.
+/// What functions often rely on, though they are declared immutable. An index is rebuilt with its owner's.
+const OWNERS_SETTINGS: [&str; 4] = ["search_path", "timezone", "datestyle", "intervalstyle"];
+/// For a step that a recovery or a deadlock has ended, or whose table is in use.
 const TRIES: usize = 3;
+/// Lets a short transaction leave a table.
+const PAUSE: Duration = Duration::from_millis(25);
 
 impl Session {
     /// The first connection to a database has the work done, and those that come meanwhile wait for it.
-    /// What fails, as on a full disk, is left for the next. Until then no query relies on it.
+    /// What fails, as on a full disk or a table in use, is left for the next. Until then no query relies on it.
     pub async fn upgrade_tables(&mut self) {
-        let catalog = self.catalog.last_seen();
-        if self.settings.is_standby
-            || tables_to_upgrade(&catalog).is_empty()
-                && tables_with_old_answers(&catalog).is_empty()
-        {
+        if self.settings.is_standby {
             return;
         }
-        if let Err(problem) = self.upgrade_aside().await {
-            self.notice(Severity::Warning, &problem);
+        let mut problem = None;
+        for step in upgrade_steps(&self.catalog.last_seen()) {
+            let tries = if problem.is_none() { TRIES } else { 1 };
+            problem = problem.or(self.upgrade_aside(step, tries).await.err());
+        }
+        if let Some(problem) = problem {
+            // The client may have no right to the rows that an error quotes.
+            let message = "a table could not be upgraded; see the node's log";
+            self.notice(Severity::Warning, &SqlError::new(problem.state, message));
         }
     }
 
     /// In a session of its own. The owners' functions must not run under settings that any client
     /// can choose, and a client that stops waiting must not undo the work.
-    async fn upgrade_aside(&self) -> Result<()> {
+    async fn upgrade_aside(&self, step: UpgradeStep, tries: usize) -> Result<()> {
         let random = || self.context.random_bytes();
         let identity = Identity {
             role: Role { superuser: true, ..Role::new(ObjectId::FIRST_ROLE, "tidepool".into()) }
@@ -53,68 +61,60 @@ impl Session {
             cancel_secret: random().into(),
             seed: [random(), random()].as_flattened().try_into().expect("it has 32 bytes"),
         };
-        let settings = SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let mut settings = owners_settings(&self.catalog.last_seen(), step).unwrap_or_default();
+        settings.extend(SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())));
         let mut own = Session::start(&self.thread, Rc::new(NoClient), identity, &settings).await?;
         let interrupt = own.interrupt().clone();
-        let mut work = pin!(own.upgrade_all());
+        let mut work = pin!(async {
+            match own.upgrade_step(step, None, tries).await {
+                Err(error) if !may_pass(&error) => {
+                    own.upgrade_step(step, Some(&error), TRIES).await
+                }
+                outcome => outcome,
+            }
+        });
         poll_fn(|context| {
             Interrupt::govern(Some(interrupt.clone()), || work.as_mut().poll(context))
         })
         .await
     }
 
-    async fn upgrade_all(&mut self) -> Result<()> {
-        let mut outcome = Ok(());
-        for table in tables_to_upgrade(&self.catalog.last_seen()) {
-            outcome = outcome.and(self.upgrade_step(table, Step::ReverseTrees).await);
-        }
-        for table in tables_with_old_answers(&self.catalog.last_seen()) {
-            outcome = outcome.and(match self.upgrade_step(table, Step::Answers).await {
-                Err(error) if !may_pass(&error) => {
-                    self.upgrade_step(table, Step::GiveUp(&error)).await
-                }
-                step => step,
-            });
-        }
-        // The client may have no right to the rows that an error quotes.
-        outcome.map_err(|it| {
-            SqlError::new(it.state, "a table could not be upgraded; see the node's log")
-        })
-    }
-
-    async fn upgrade_step(&mut self, table: ObjectId, step: Step<'_>) -> Result<()> {
+    async fn upgrade_step(
+        &mut self,
+        step: UpgradeStep,
+        failure: Option<&SqlError>,
+        most_tries: usize,
+    ) -> Result<()> {
         for tries in 1.. {
             self.open_block();
             self.block.modes = Default::default();
             let upgrading = async {
                 despite_recovery(async || self.catalog.current().await).await?;
                 self.begin(None).await?;
-                match step {
-                    Step::ReverseTrees => tidepool_ddl::upgrade(self, table).await?,
-                    Step::Answers => tidepool_ddl::recompute_answers(self, table).await?,
-                    Step::GiveUp(error) => {
-                        tidepool_ddl::give_up_answers(self, table, error).await?
-                    }
-                }
+                tidepool_ddl::upgrade(self, step, failure).await?;
                 tidepool_base::await_apart!(self.commit())
             };
             let Err::<(), SqlError>(error) = upgrading.await else { break };
             self.roll_back().await;
             let catalog = self.catalog.last_seen();
-            tracing::warn!(table = catalog.name_of(table), %error, "could not upgrade a table");
-            if tries == TRIES || !error.state.as_str().starts_with("40") {
+            tracing::warn!(table = catalog.name_of(step.table), %error, "could not upgrade a table");
+            let is_in_use = error.engine == Some(EngineError::WouldWait);
+            if tries == most_tries || !is_in_use && !error.state.as_str().starts_with("40") {
                 return Err(error);
             }
+            tokio::time::sleep(PAUSE).await;
         }
         Ok(())
     }
 }
 
-#[derive(Clone, Copy)]
-enum Step<'a> {
-    ReverseTrees,
-    Answers,
-    GiveUp(&'a SqlError),
+fn owners_settings(catalog: &Catalog, step: UpgradeStep) -> Option<Vec<(String, String)>> {
+    let table = catalog.table(step.table).filter(|_| step.only_rebuilds_an_index())?;
+    let owner = catalog.role(table.access.owner)?;
+    let here = catalog.database(catalog.own_database())?.settings.iter();
+    let here = here.filter(|it| it.0 == owner.id).map(|it| (it.1.clone(), it.2.clone()));
+    let all = owner.settings.iter().cloned().chain(here);
+    Some(all.filter(|it| OWNERS_SETTINGS.contains(&&*it.0.to_ascii_lowercase())).collect())
 }
 
 /// Whether it is of the cluster or its resources, and not of the table's rows.

@@ -418,7 +418,7 @@ fn its_view_of_several_statements_gets_into_no_dump() {
 }
 
 #[test]
-fn what_it_kept_of_calls_that_have_changed_is_computed_again() {
+fn its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept() {
     let written = Written::named("old-calls");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
     let client = &mut cluster.connect(0);
@@ -428,6 +428,26 @@ fn what_it_kept_of_calls_that_have_changed_is_computed_again() {
         assert!(rows(client, &format!("EXPLAIN {question}")).concat().contains(index));
     }
     assert_eq!(sqlstate(client, "INSERT INTO loans VALUES (0, 7000)"), "23505");
-    assert_eq!(rows(client, "SELECT total FROM bills"), ["7245"]);
+    assert_eq!(rows(client, "SELECT total FROM bills"), ["7000"]);
+    assert!(rows(client, "SELECT tidepool_check_table('low')")[0].contains("another partition"));
+    rows(client, "UPDATE bands SET cents = cents");
+    assert_eq!(rows(client, "SELECT cents FROM high ORDER BY 1"), ["7000", "9000"]);
+
+    // Only one table's owner has the search_path that the function needs.
+    let connect = |database| cluster.config(0).dbname(database).connect(NoTls).unwrap();
+    let client = &mut connect("paths");
+    rows(client, "SET search_path = core");
+    for (table, is_rebuilt) in [("by_role", "t"), ("by_client", "f")] {
+        rows(client, &format!("INSERT INTO {table} VALUES (300)"));
+        assert_eq!(sqlstate(client, &format!("INSERT INTO {table} VALUES (100)")), "23505");
+        let check = format!("SELECT tidepool_check_table('{table}') IS NULL");
+        assert_eq!(rows(client, &check), [is_rebuilt]);
+    }
+    rows(client, "REINDEX TABLE by_client");
+
+    // A prepared transaction holds the table, so the next login rebuilds its index.
+    let client = &mut connect("held");
+    rows(client, "COMMIT PREPARED 'loan'");
+    assert_eq!(rows(client, "SELECT cents FROM loans WHERE due(cents) = 7245"), ["7000"]);
     succeed(&mut cluster.tidepool(&["check"]));
 }

@@ -95,7 +95,7 @@ impl Ddl<'_> {
             std::mem::swap(&mut new.upkeep, &mut old.upkeep);
             (old.ready, table.rebuilds) = (true, table.rebuilds + 1);
             table.old_indexes.iter_mut().for_each(|all| all.retain(|&it| it != original));
-            table.old_calls.iter_mut().for_each(|all| all.indexes.retain(|&it| it != original));
+            table.old_calls.set(original, None);
             Ok(())
         })
         .await?;

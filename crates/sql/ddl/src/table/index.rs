@@ -362,7 +362,7 @@ impl Ddl<'_> {
     }
 
     /// Stores a definition, with some of its indexes filled anew.
-    pub(super) async fn build_again(&mut self, mut table: Table, built: &[ObjectId]) -> Result<()> {
+    pub async fn build_again(&mut self, mut table: Table, built: &[ObjectId]) -> Result<()> {
         if built.is_empty() {
             self.session.put(table);
             return Ok(());
@@ -373,7 +373,7 @@ impl Ddl<'_> {
             (index.ready, index.upkeep) = (true, Upkeep::Full);
         }
         table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
-        table.old_calls.iter_mut().for_each(|old| old.indexes.retain(|id| !built.contains(id)));
+        built.iter().for_each(|&id| table.old_calls.set(id, None));
         self.fill_indexes(table, built).await
     }
 }

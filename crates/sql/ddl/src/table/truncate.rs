@@ -96,7 +96,7 @@ impl Ddl<'_> {
 
     pub fn renew_trees(&self, table: &mut Table) -> Result<()> {
         table.old_indexes = Some(Vec::new());
-        table.old_calls.iter_mut().for_each(|old| old.indexes.clear());
+        table.old_calls = Default::default();
         for tree in table.trees_mut() {
             *tree = self.session.new_tree()?;
         }

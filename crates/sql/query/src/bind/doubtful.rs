@@ -2,10 +2,11 @@
 //!
 //! Two kinds of expression have changed their answers: a regular expression under COLLATE "C", and the
 //! order of `jsonb` under ICU. An old index, generated column or partition key that has one is *doubtful*.
-//! So is one with some calls of users' functions: see `catalog/src/old_calls.rs`.
 //! The upgrade computes those again (`ddl/src/old_answers.rs`). That can't be done on a standby, or where
 //! the new answers break a constraint. So until then no query reads such an index, it vouches for no
 //! constraint, and a table with such a column or key is refused.
+//!
+//! An index with some calls of users' functions is doubtful too: see `catalog/src/old_calls.rs`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,12 +25,7 @@ impl Binder<'_> {
         let mut changed = Vec::new();
         for (position, column) in table.live_columns() {
             if let Some(ColumnDefault::Generated(text)) = &column.default
-                && (self.catalog.column_has_old_calls(table, position)
-                    || table.had_old_built_ins()
-                        && has_changed(
-                            self.catalog,
-                            &self.row_expression(text, table, &column.data_type)?,
-                        ))
+                && has_changed(self.catalog, &self.row_expression(text, table, &column.data_type)?)
             {
                 changed.push(position);
             }
@@ -43,13 +39,12 @@ impl Binder<'_> {
         }
         for part in table.partitioning.iter().flat_map(|it| &it.key) {
             if let IndexSource::Expression(text) = &part.source
-                && table.had_old_built_ins()
                 && has_changed(self.catalog, &self.row_expression(text, table, &part.data_type)?)
             {
                 return Ok(true);
             }
         }
-        Ok(self.catalog.key_has_old_calls(table) || !self.changed_columns(table)?.is_empty())
+        Ok(!self.changed_columns(table)?.is_empty())
     }
 
     pub(super) fn refuse_doubtful_rows(&self, table: &Arc<Table>) -> Result<()> {

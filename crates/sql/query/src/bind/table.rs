@@ -224,15 +224,17 @@ impl Binder<'_> {
                 None => Vec::new(),
             };
             let parts: Vec<_> = parts.collect::<Result<_>>()?;
+            let doubt = self.catalog.doubt_about(table, index);
             let is_doubtful = table.is_old_index(index.id)
                 && parts.iter().chain(&predicate).any(|it| doubtful::has_changed(self.catalog, it))
-                || self.catalog.index_has_old_calls(table, index);
+                || doubt.is_some_and(|it| it != tidepool_catalog::Doubt::Unverified);
             shapes.push(IndexShape {
                 parts,
                 predicate,
                 is_inverted: index.is_inverted(),
                 is_doubtful,
-                is_unreadable: self.catalog.is_too_new(index.id)
+                is_unreadable: doubt.is_some()
+                    || self.catalog.is_too_new(index.id)
                     || index.reverse_tree.is_none()
                         && index
                             .texts()
