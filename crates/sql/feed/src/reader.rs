@@ -8,7 +8,7 @@ use tidepool_txn::RowKey;
 use tidepool_txn::panics::contain;
 use tidepool_types::{Result, SqlError, bail};
 
-use crate::decode::{Decoder, Need};
+use crate::decode::{Decoder, Need, with_room_for_filters};
 use crate::record::{Chunk, damaged};
 use crate::segments::{Segment, read_all};
 use crate::{HeldSlot, Lsn, Messages, ON_DECODING_THREAD, Options, Presentation, Slot};
@@ -64,12 +64,16 @@ impl Chunks {
                 return slot.read().await.and(Err(damaged()));
             };
             let state = FeedState::decode(state)?;
-            Slot::from_row(&own)?.check_whole(&state)?;
+            let own = Slot::from_row(&own)?;
+            own.check_whole(&state)?;
             let end = Lsn::at(state.length);
             let segment = match segment {
                 Some(row) => Segment::from_row(&row)?,
                 None if self.segment == end => return Ok(Vec::new()),
-                None => return Err(damaged()),
+                None => {
+                    self.pass_freed_segment(own.confirmed)?;
+                    continue;
+                }
             };
             if self.next < segment.chunks || segment.end == end {
                 let numbers = self.next..segment.chunks.min(self.next + CHUNKS_AT_ONCE);
@@ -81,6 +85,15 @@ impl Chunks {
             }
             *self = Chunks { segment: segment.end, next: 0 };
         }
+    }
+
+    /// A segment is freed once its end is confirmed, and a reader that is still in it has sent nothing beyond that.
+    fn pass_freed_segment(&mut self, confirmed: Lsn) -> Result<()> {
+        if confirmed <= self.segment {
+            return Err(damaged());
+        }
+        *self = Chunks { segment: confirmed, next: 0 };
+        Ok(())
     }
 }
 
@@ -162,7 +175,8 @@ impl Reader {
         let mut decoder = self.decoder.take().expect("the last call has finished");
         let decoding = blocking::unblock(move || {
             thread_local!(static PREPARED: () = ON_DECODING_THREAD.get().map_or((), |prepare| prepare()));
-            PREPARED.with(|()| contain(|| decoder.run(rows)).map(|outcome| (decoder, outcome)))
+            let run = || with_room_for_filters(|| decoder.run(rows));
+            PREPARED.with(|()| contain(run)).map(|outcome| (decoder, outcome))
         });
         let (decoder, outcome) =
             decoding.await.map_err(|_| SqlError::internal("decoding a change has failed"))?;
@@ -170,5 +184,18 @@ impl Reader {
         self.last_commit_time = decoder.last_commit_time;
         (self.position, self.need, self.decoder) = (decoder.finished(), need, Some(decoder));
         Ok(Some(messages))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_passes_a_freed_segment_only_if_it_has_confirmed_it() {
+        let mut chunks = Chunks { segment: Lsn::at(0), next: 3 };
+        chunks.pass_freed_segment(Lsn::at(100)).unwrap();
+        assert_eq!((chunks.segment, chunks.next), (Lsn::at(100), 0));
+        assert!(chunks.pass_freed_segment(Lsn::at(100)).is_err());
     }
 }

@@ -20,6 +20,7 @@ use self::merge::Merge;
 pub use self::messages::{Message, Messages};
 pub use self::options::Options;
 use self::shown::Shown;
+pub(crate) use self::shown::with_room_for_filters;
 use crate::record::{Bytes, Chunk, LEAST_WIDTH, Record, Unpacked, damaged};
 use crate::{Lsn, Plugin};
 

@@ -147,3 +147,16 @@ fn sent_columns(relation: &Relation, route: &Route) -> Vec<bool> {
         .map(|(at, it)| !it.column.dropped && !it.is_generated && is_listed(at))
         .collect()
 }
+
+/// A filter may be as deep as any expression, and a decoding thread has far less stack than a session's.
+pub(crate) fn with_room_for_filters<T>(work: impl FnOnce() -> T) -> T {
+    const STACK_BYTES: usize = 128 << 20;
+    stacker::maybe_grow(STACK_BYTES / 2, STACK_BYTES, work)
+}
+
+/// The decoding thread drops it if the consumer has gone meanwhile.
+impl Drop for Shown {
+    fn drop(&mut self) {
+        with_room_for_filters(|| self.filters = Default::default());
+    }
+}

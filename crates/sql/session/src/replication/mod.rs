@@ -64,6 +64,8 @@ impl Session {
     }
 
     pub async fn replicate(&mut self, command: ReplicationCommand) -> Result<ReplicationOutcome> {
+        // As in PostgreSQL, these commands are no statements.
+        self.alarm.restart(None);
         self.block.refuse_in_failure()?;
         self.make_final().await?;
         self.catalog.current().await?;

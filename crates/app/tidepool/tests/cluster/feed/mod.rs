@@ -1,6 +1,7 @@
 //! The change feed.
 
 mod clients;
+mod decoding;
 mod faults;
 mod losses;
 mod messages;
