@@ -443,7 +443,7 @@ fn its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept() {
         let check = format!("SELECT tidepool_check_table('{table}') IS NULL");
         assert_eq!(rows(client, &check), [is_rebuilt]);
     }
-    rows(client, "REINDEX TABLE by_client");
+    rows(client, "ALTER FUNCTION fee SET search_path = core; REINDEX TABLE by_client");
 
     // A prepared transaction holds the table, so the next login rebuilds its index.
     let client = &mut connect("held");
