@@ -3,6 +3,7 @@
 Area: backups. Kind: wrong. Outcome: fixed.
 
 The review of `69d893fa` found it, with `copies/restore_drops_a_prepared_transactions_locks.py`. After COMMIT PREPARED, a foreign key had orphans.
+A later test showed it with a plain INSERT, whose key shares had spilled (`copies/restore_drops_a_prepared_batchs_foreign_key_locks.py`).
 
 **Cause.** Bases, restores and pages all dropped the intents that write nothing. That was right before transactions could be prepared.
 

@@ -1,11 +1,9 @@
-"""A backup that is away for a few seconds while the cluster is busy starts a new folder, and that ends the standby
-for good.
+"""A backup that is away for a few seconds while the cluster is busy starts a new folder.
 
 What a user sees: the backup is stopped with SIGTERM, as for an upgrade, and is back well within 30 s. Meanwhile
 clients commit 100 MB in ordinary
 transactions of one row. The backup says "starting a new series". Nothing can be restored from its stop until all
-rows have been read again. The
-standby exits with "the archive broke off", lacks every later commit, and has to be built anew.
+rows have been read again.
 
 Promise: K6. docs/backups.md: the archive "stays unbroken if the backup restarts within 30 seconds". Its list of
 what starts a new folder has no

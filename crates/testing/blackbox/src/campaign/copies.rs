@@ -61,7 +61,7 @@ impl Campaign {
         }
     }
 
-    /// A standby can't follow into a new folder of the archive.
+    /// A standby may take long to cross into a new folder of the archive.
     pub(super) fn replace_outdated_standby(&mut self) {
         if self.standby.as_ref().is_some_and(|it| it.followed != self.cluster.folders()) {
             self.promising(Promise::Standby, |it| it.promote_standby(false));
