@@ -36,6 +36,7 @@ mod object;
 mod old_calls;
 mod outcomes;
 mod overtaken;
+mod parents;
 mod partition;
 mod policy;
 mod publication;
@@ -115,6 +116,7 @@ pub use table::{
     IndexMethod, IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction,
     Table, Transition, Trigger, Upkeep,
 };
+pub use table_locks::RowUse;
 pub use table_locks::hashed_lock;
 pub use temporary::Mender;
 pub use transaction_ids::{keys_of_transaction_ids, skip_transaction_ids};

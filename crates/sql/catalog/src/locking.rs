@@ -76,11 +76,10 @@ impl CatalogSession {
             return self.close_definition(transaction, object).await;
         }
         let hold = async |lock, mode| transaction.hold_table_lock(lock, mode, waits).await;
-        let is_everyone = match (excluded, self.last_seen().table(object)) {
-            (Excluded::OtherDdl, _) | (Excluded::Writers, Some(_)) => false,
-            // Whoever locks a partition's rows through its parent is known only as a reader.
-            (Excluded::RowLockers, Some(table)) => table.partition.is_some(),
-            _ => true,
+        let is_everyone = match excluded {
+            Excluded::OtherDdl => false,
+            Excluded::Writers | Excluded::RowLockers => self.last_seen().table(object).is_none(),
+            Excluded::Everyone => true,
         };
         if is_everyone {
             hold(object.table_lock(), TableLockMode::Exclusive).await?;

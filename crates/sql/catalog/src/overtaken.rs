@@ -5,7 +5,7 @@ use tidepool_txn::{EngineError, Isolation, TableLock, Transaction, View, ViewAge
 use tidepool_types::{Result, SqlError};
 
 use crate::session::Step;
-use crate::{CatalogSession, Index, ObjectId, Table, Upkeep, stored, table_locks};
+use crate::{CatalogSession, Index, ObjectId, RowUse, Table, Upkeep, stored, table_locks};
 
 /// The statement runs again if its client has had no answer.
 pub fn overtaken(table: &Table, deed: &str) -> SqlError {
@@ -74,11 +74,9 @@ impl CatalogSession {
         &self,
         transaction: &Transaction,
         planned: &Table,
-        writes: bool,
+        row_use: RowUse,
     ) -> Result<()> {
-        // In this order, a writer that waits holds nothing of the partition.
-        let locks = [planned.id.writers_lock(), planned.id.table_lock()];
-        let catalog = self.enter(transaction, &locks[usize::from(!writes)..]).await?;
+        let catalog = self.enter(transaction, &row_use.table_locks(planned.id)).await?;
         let fits = |now: &Table| {
             // One that is going beside its users stays whole until all who may have planned for it have left.
             let is_kept = |it: &Index| {

@@ -64,26 +64,10 @@ impl Link {
             return Ok(None);
         };
         let parent = child.foreign_keys[position].parent;
-        let catalog = session.enter(transaction, &[parent.table_lock()]).await?;
+        let catalog =
+            session.enter(transaction, &[parent.row_lockers_lock(), parent.table_lock()]).await?;
         let parent = catalog.table(parent).cloned();
         Ok(parent.map(|parent| Link { child, parent, position, catalog }))
-    }
-
-    /// Enters the partition of the parent that would hold this reference's row.
-    async fn enter_holder(
-        &mut self,
-        session: &CatalogSession,
-        transaction: &Transaction,
-        reference: &[Value],
-    ) -> Result<()> {
-        let mut entered = self.parent.id;
-        loop {
-            let holder = self.key().holder(&self.catalog, &self.parent, reference).0.id;
-            if std::mem::replace(&mut entered, holder) == holder {
-                return Ok(());
-            }
-            self.catalog = session.enter(transaction, &[holder.table_lock()]).await?;
-        }
     }
 
     pub fn key(&self) -> &ForeignKey {
@@ -95,7 +79,11 @@ impl Link {
     }
 
     /// A partial index has them if it leaves out only rows with a NULL in the key, which refer to nothing.
-    fn has_all_children(&self, index: &Index) -> bool {
+    /// Under MATCH FULL it is just such rows that are looked for.
+    fn has_all_children(&self, index: &Index, reference: &[Value]) -> bool {
+        if reference.iter().any(Value::is_null) {
+            return index.predicate.is_none();
+        }
         let columns = || self.key().columns.iter().map(|&at| self.child.column(at));
         let is_implied = |part: &str| {
             let name =
@@ -117,11 +105,9 @@ impl Link {
         let own: Vec<&Value> =
             child.key_columns().iter().map_while(|&column| value_for(column)).collect();
         let mut best = (own.len(), child.tree, Table::key_from(own));
-        for index in child
-            .indexes
-            .iter()
-            .filter(|index| index.ready && self.has_all_children(index) && !index.is_inverted())
-        {
+        for index in child.indexes.iter().filter(|index| {
+            index.ready && self.has_all_children(index, reference) && !index.is_inverted()
+        }) {
             let prefix: Vec<&Value> =
                 index.parts.iter().map_while(|part| value_for(part.column()?)).collect();
             if prefix.len() > best.0 {
@@ -283,7 +269,10 @@ impl CatalogSession {
                 let mut link =
                     Link::enter(self, transaction, obligation.child, obligation.key).await?;
                 if let Some(link) = link.as_mut().filter(|it| it.parent.partitioning.is_some()) {
-                    Box::pin(link.enter_holder(self, transaction, &obligation.reference)).await?;
+                    let (key, reference) = (link.key(), &obligation.reference);
+                    link.catalog =
+                        Box::pin(key.enter_holder(self, transaction, &link.parent, reference))
+                            .await?;
                 }
                 if let Some(link) = &link
                     && obligation.reference.iter().any(Value::is_null)
@@ -383,6 +372,14 @@ impl CatalogSession {
         let Obligation { reference, cause, .. } = obligation;
         let parent = link.parent_row(reference);
         if *cause == Cause::ParentRemoved && transaction.latest_view().get(&parent).await?.is_some()
+        {
+            return Ok(());
+        }
+        if *cause == Cause::ChildWritten
+            && link
+                .key()
+                .require_past_new_index(transaction, &link.catalog, &link.parent, reference)
+                .await?
         {
             return Ok(());
         }

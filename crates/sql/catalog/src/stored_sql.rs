@@ -215,6 +215,11 @@ impl Catalog {
         grounds
     }
 
+    /// [`Self::grounds_of`] all that an object names in any way, and of the object itself.
+    pub fn grounds_of_definition(&self, object: &Object) -> BTreeSet<ObjectId> {
+        self.grounds_of(crate::temporary::named_by(self, object).chain([object.id()]))
+    }
+
     /// [`Self::grounds_of`] all that an object keeps as text, and of the object itself.
     pub fn grounds_of_texts(&self, object: &Object) -> BTreeSet<ObjectId> {
         let texts = object.texts();

@@ -75,3 +75,25 @@ impl ObjectId {
         TableLock { space: DEFINITIONS, id: self.0.into() }
     }
 }
+
+/// What a statement does with the rows that it finds in a table.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub enum RowUse {
+    Read,
+    Lock,
+    Write,
+}
+
+impl RowUse {
+    /// In this order, one who waits holds nothing of the table.
+    pub fn table_locks(self, table: ObjectId) -> smallvec::SmallVec<[TableLock; 2]> {
+        let narrower = match self {
+            RowUse::Read => None,
+            RowUse::Lock => Some(table.row_lockers_lock()),
+            RowUse::Write => Some(table.writers_lock()),
+        };
+        narrower.into_iter().chain([table.table_lock()]).collect()
+    }
+}

@@ -1,5 +1,6 @@
 //! What every DDL statement needs: finding objects, closing their table locks, and taking names.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -272,6 +273,24 @@ impl<'a> Ddl<'a> {
         match ids.iter().all(|&id| after.object(id).is_some()) {
             true => Ok(()),
             false => Err(dropped_concurrently()),
+        }
+    }
+
+    /// [`Self::rely_on`] all that a table's definition names, before any part of that is copied.
+    pub async fn model(&self, id: ObjectId) -> Result<Arc<Table>> {
+        let mut entered = BTreeSet::new();
+        loop {
+            // Whoever it waits for may rename or drop one, and change the definition to match.
+            let mut open = self.catalog().grounds_of_definition(&self.object(id)?);
+            open.retain(|&ground| entered.insert(ground));
+            if open.is_empty() {
+                return self.table(id);
+            }
+            // In the order in which a DROP closes them.
+            for ground in open.iter().filter(|&&it| it != id).chain([&id]) {
+                self.transaction.enter(ground.table_lock()).await?;
+            }
+            self.session.current().await?;
         }
     }
 

@@ -175,6 +175,13 @@ impl Ddl<'_> {
 
     async fn try_on_values(&mut self, domain: &Domain, check: Option<&Check>) -> Result<()> {
         self.close_tables_with(domain.id).await?;
+        for (id, theirs) in
+            self.session.catalogs_resting_on(&self.transaction, &[domain.id]).await?
+        {
+            if theirs.table(id).is_some_and(|it| columns_of(it, domain.id).next().is_some()) {
+                bail!(FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions");
+            }
+        }
         let not_null = StoredSql::plain("value IS NOT NULL");
         let text = check.map_or(&not_null, |check| &check.expression);
         let test = self.compile_to_run(&domain.as_table(), text, Purpose::Check, &Type::Bool)?;

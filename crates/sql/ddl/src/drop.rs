@@ -3,6 +3,7 @@
 //! Whoever makes one object depend on another enters the other's table lock. So once that table lock is
 //! closed, the catalog shows all of its dependents, and there will be no more.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidepool_catalog::{Catalog, Column, Object, ObjectId, Table};
@@ -132,6 +133,13 @@ impl Part {
     }
 }
 
+/// What a DROP takes with it.
+struct Doomed {
+    parts: Vec<Part>,
+    /// Those that go only with CASCADE, each with what it needs.
+    needs: Vec<(Part, Part)>,
+}
+
 impl Ddl<'_> {
     /// The owner of a schema may drop whatever is in it.
     pub fn require_dropper(&self, found: Found) -> Result<()> {
@@ -214,24 +222,16 @@ impl Ddl<'_> {
 
     /// Drops parts whose table locks are closed, and all that depends on them.
     pub async fn drop_parts(&mut self, named: Vec<Part>, cascades: bool) -> Result<()> {
-        let mut doomed = named.clone();
-        let mut owned = named.clone();
-        let mut needs: Vec<(Part, Part)> = Vec::new();
-        let mut next = 0;
-        while let Some(&part) = doomed.get(next) {
-            self.close(part.holder()).await?;
-            for (dependent, bond) in self.dependencies().dependents(part)? {
-                match bond {
-                    Bond::Owned => owned.push(dependent),
-                    Bond::Needs => needs.push((dependent, part)),
-                }
-                if !doomed.contains(&dependent) {
-                    doomed.push(dependent);
-                }
+        let mut closed = BTreeSet::from_iter(named.iter().map(|it| it.holder()));
+        let Doomed { parts: mut doomed, needs } = loop {
+            let before = (closed.len(), self.catalog().stamp());
+            let doomed = self.close_dependents(&named).await?;
+            closed.extend(doomed.parts.iter().map(|it| it.holder()));
+            // Whoever it has waited for may have changed what depends on what.
+            if closed.len() == before.0 || self.catalog().stamp() == before.1 {
+                break doomed;
             }
-            next += 1;
-        }
-        needs.retain(|(dependent, _)| !owned.iter().any(|&other| dependent.lies_in(other)));
+        };
         let catalog = self.catalog();
         let mut needs = Vec::from_iter(needs.iter().map(|it| (it.0.describe(&catalog), it.1)));
         needs.extend(self.needs_of_others(&doomed).await?);
@@ -247,6 +247,29 @@ impl Ddl<'_> {
             }
         }
         Ok(())
+    }
+
+    async fn close_dependents(&self, named: &[Part]) -> Result<Doomed> {
+        let (mut parts, mut owned) = (named.to_vec(), named.to_vec());
+        let (mut needs, mut next) = (Vec::<(Part, Part)>::new(), 0);
+        while let Some(&part) = parts.get(next) {
+            next += 1;
+            let catalog = self.session.close(&self.transaction, part.holder()).await?;
+            if catalog.object(part.holder()).is_none() && !named.contains(&part) {
+                continue;
+            }
+            for (dependent, bond) in self.dependencies().dependents(part)? {
+                match bond {
+                    Bond::Owned => owned.push(dependent),
+                    Bond::Needs => needs.push((dependent, part)),
+                }
+                if !parts.contains(&dependent) {
+                    parts.push(dependent);
+                }
+            }
+        }
+        needs.retain(|(dependent, _)| !owned.iter().any(|&other| dependent.lies_in(other)));
+        Ok(Doomed { parts, needs })
     }
 
     fn report_dependents(

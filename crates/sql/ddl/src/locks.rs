@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use tidepool_catalog::{Excluded, ObjectId, Privileges};
+use tidepool_catalog::{Excluded, ObjectId, Privileges, RowUse};
 use tidepool_query::ast::AlterTableType::*;
 use tidepool_query::{NodeEnum, ast};
 use tidepool_txn::TableLockMode;
@@ -135,12 +135,12 @@ impl Ddl<'_> {
                         self.session.lock_alone(&self.transaction, each, excluded, waits).await?;
                         continue;
                     }
-                    let narrower = match statement.mode {
-                        ROW_SHARE => Some(each.row_lockers_lock()),
-                        ROW_EXCLUSIVE => Some(each.writers_lock()),
-                        _ => None,
+                    let row_use = match statement.mode {
+                        ROW_SHARE => RowUse::Lock,
+                        ROW_EXCLUSIVE => RowUse::Write,
+                        _ => RowUse::Read,
                     };
-                    for lock in narrower.into_iter().chain([each.table_lock()]) {
+                    for lock in row_use.table_locks(each) {
                         self.transaction
                             .hold_table_lock(lock, TableLockMode::Shared, waits)
                             .await?;

@@ -1,10 +1,11 @@
 //! Materialized views: tables that remember a query, and that only REFRESH writes to.
 
 use tidepool_catalog::{Materialized, ObjectId, Table};
-use tidepool_query::{Plan, ast};
+use tidepool_query::{NodeEnum, Plan, ast};
+use tidepool_txn::TableLockMode;
 use tidepool_types::{Result, bail, sql_error};
 
-use crate::context::Ddl;
+use crate::context::{ANY_RELATION, Ddl, Found};
 use crate::syntax::{Name, refuse, required};
 
 impl Ddl<'_> {
@@ -31,7 +32,15 @@ impl Ddl<'_> {
 
     /// The rows go to new trees, behind the closed table lock. With CONCURRENTLY they are ordinary writes.
     pub async fn refresh(&mut self, statement: &ast::RefreshMatViewStmt) -> Result<()> {
+        if statement.concurrent {
+            // A build needs the locks that come next, so this waits for it first.
+            let name = NodeEnum::RangeVar(required(&statement.relation)?.clone());
+            self.keep_builders_out(self.find(ANY_RELATION, &name)?).await?;
+        }
         let found = self.close_relation(&statement.relation).await?;
+        if statement.concurrent {
+            self.keep_builders_out(found).await?;
+        }
         let name = &required(&statement.relation)?.relname;
         let mut table = self.catalog().table(found.id).map(|table| Table::clone(table));
         let Some((table, was_populated)) = table.as_mut().and_then(|table| {
@@ -61,6 +70,14 @@ impl Ddl<'_> {
             self.populate(found.id).await?;
         }
         Ok(())
+    }
+
+    /// A refresh deletes only the entries that it finds, and an online build would then write the old rows' others.
+    async fn keep_builders_out(&self, found: Found) -> Result<()> {
+        self.require_owner(found)?;
+        let lock = found.holder.builders_lock();
+        self.transaction.hold_table_lock(lock, TableLockMode::Shared, true).await?;
+        self.session.current().await.map(drop)
     }
 
     async fn populate(&mut self, id: ObjectId) -> Result<u64> {

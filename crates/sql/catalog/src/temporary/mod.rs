@@ -197,7 +197,8 @@ fn survives(temporary: &Object, old: &Object, new: &Object) -> bool {
 fn lasting_grounds(catalog: &Catalog, id: ObjectId) -> Vec<Object> {
     let (mut named, mut waiting) = (BTreeSet::new(), vec![id]);
     while let Some(id) = waiting.pop() {
-        if let Some(object) = catalog.object(id).filter(|it| named.insert(id) && it.is_temporary())
+        if named.insert(id)
+            && let Some(object) = catalog.object(id).filter(|it| it.is_temporary())
         {
             waiting.extend(named_by(catalog, object));
         }
@@ -302,7 +303,7 @@ fn temporary_schema() -> Schema {
     Schema { id: ObjectId::TEMPORARY_SCHEMA, name: "pg_temp_1".to_owned(), access, comment: None }
 }
 
-fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId> {
+pub(crate) fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId> {
     let mut named = Vec::from_iter(object.texts().iter().flat_map(|text| text.2).copied());
     let mut copy = object.clone();
     named.extend(

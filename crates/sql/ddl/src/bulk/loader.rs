@@ -308,7 +308,7 @@ impl Loader {
     async fn prepare_to_write(&mut self, ddl: &Ddl<'_>) -> Result<Arc<Table>> {
         self.runs.0.iter_mut().for_each(Run::close);
         for key in &self.table.foreign_keys {
-            ddl.rely_on_rows_of(key.parent).await?;
+            ddl.rely_on(&[key.parent]).await?;
         }
         Ok(self.table.clone())
     }
@@ -333,16 +333,17 @@ impl Loader {
             if key.parent == table.id {
                 return Err(EngineError::Rerun.into());
             }
-            let (catalog, parent) = (ddl.catalog(), ddl.table(key.parent)?);
+            let mut parents = Parents::new(&table, key, ddl.table(key.parent)?);
             for (_, row) in self.runs.0[0].sorted() {
                 ddl.transaction.breathe().await?;
                 values.clear();
                 table.decode_row(row, &mut values)?;
-                required.extend(
-                    key.reference_in(&table, &values)?
-                        .map(|it| key.parent_row(&catalog, &parent, &it)),
-                );
+                parents.note(&values)?;
+                if parents.is_full() {
+                    required.extend(parents.enter_needed(ddl).await?.0);
+                }
             }
+            required.extend(parents.enter_needed(ddl).await?.0);
         }
         Ok(ddl.transaction.commit_load(writes, required.into_iter().collect()).await?)
     }
@@ -423,7 +424,7 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
 /// For all rows of a table that the load has closed. Keeping writers out of the parent stands in for a
 /// lock on each of its rows. But it must not wait for them, since they may be waiting for the table.
 async fn check_parents(ddl: &Ddl<'_>, table: &Table, key: &ForeignKey) -> Result<()> {
-    ddl.rely_on_rows_of(key.parent).await?;
+    ddl.rely_on(&[key.parent]).await?;
     let parent = ddl.table(key.parent)?;
     let is_closed = key.parent == table.id && ddl.session.has_to_itself(&ddl.transaction, table.id)
         || ddl.session.try_close_to_writers(&ddl.transaction, &parent).await?;

@@ -76,7 +76,8 @@ impl Ddl<'_> {
 
     async fn replace_by_twin(&mut self, id: ObjectId, original: ObjectId) -> Result<()> {
         let announcing = async |ddl: &mut Ddl<'_>| {
-            let table = ddl.lock_table(id, Excluded::OtherDdl).await?;
+            ddl.lock_table(id, Excluded::OtherDdl).await?;
+            let table = ddl.model(id).await?;
             let model = table.indexes[position_in(&table, original)?].clone();
             ddl.is_rearranging = true;
             let named = Table { name: model.name.clone(), ..Table::clone(&table) };
@@ -124,7 +125,8 @@ impl Ddl<'_> {
             let mut table = Table::clone(&*ddl.lock_table(holder, Excluded::OtherDdl).await?);
             let is_free = table.index(index).is_some_and(|it| !it.is_constraint)
                 && table.origin_of(index).is_none()
-                && ddl.dependencies().dependents(Part::Member(holder, index))?.is_empty();
+                && ddl.dependencies().dependents(Part::Member(holder, index))?.is_empty()
+                && ddl.needs_of_others(&[Part::Member(holder, index)]).await?.is_empty();
             if !is_free {
                 // That says why not.
                 ddl.excluded = Excluded::OtherDdl;

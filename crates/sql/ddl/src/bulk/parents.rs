@@ -99,6 +99,15 @@ impl Parents {
             .unzip()
     }
 
+    /// The same, once it has entered the partitions that hold them.
+    pub async fn enter_needed(&mut self, ddl: &Ddl<'_>) -> Result<(Vec<RowKey>, Vec<Vec<Value>>)> {
+        let most_holders = if self.parent.partitioning.is_some() { usize::MAX } else { 1 };
+        for reference in self.noted.iter().take(most_holders) {
+            self.key.enter_holder(&ddl.session, &ddl.transaction, &self.parent, reference).await?;
+        }
+        Ok(self.take_needed(ddl))
+    }
+
     async fn read(&mut self, ddl: &Ddl<'_>, view: Option<&View>) -> Result<()> {
         let view = view.cloned().unwrap_or_else(|| ddl.transaction.latest_view());
         let (rows, values) = self.take_needed(ddl);
@@ -110,7 +119,7 @@ impl Parents {
 
     /// Checks that they exist, and keeps them from being deleted.
     pub async fn lock(&mut self, ddl: &Ddl<'_>) -> Result<()> {
-        let (rows, values) = self.take_needed(ddl);
+        let (rows, values) = self.enter_needed(ddl).await?;
         let catalog = ddl.catalog();
         let holders = values.iter().map(|values| self.key.holder(&catalog, &self.parent, values).0);
         let entries = rows.iter().zip(holders).filter(|(entry, table)| entry.tree != table.tree);
@@ -119,7 +128,12 @@ impl Parents {
         let view = ddl.transaction.view();
         view.require_ahead(&rows).await?;
         for (row, values) in rows.iter().zip(&values) {
-            if lost.contains(row) || !view.require(row).await? {
+            let is_there = view.require(row).await?
+                || self
+                    .key
+                    .require_past_new_index(&ddl.transaction, &catalog, &self.parent, values)
+                    .await?;
+            if lost.contains(row) || !is_there {
                 return Err(self.violation(ddl, values));
             }
         }

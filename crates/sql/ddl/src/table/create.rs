@@ -42,7 +42,7 @@ impl Ddl<'_> {
             return Ok(());
         };
         let parent = match parent {
-            Some(name) => Some(self.close_parent(name).await?),
+            Some(name) => Some(self.model(self.close_parent(name).await?.id).await?),
             None => None,
         };
         if let Some(parent) = &parent {
@@ -179,10 +179,11 @@ impl Ddl<'_> {
         self.catalog().require(self.role, source, Privileges::SELECT)?;
         self.rely_on(&[source]).await?;
         refuse(self.catalog().table(source).is_none(), "LIKE of anything but a table")?;
-        let mut model =
-            Model { source: self.table(source)?, including: like.options, positions: Vec::new() };
-        let domains = model.source.live_columns().filter_map(|(_, column)| column.domain);
-        self.rely_on(&Vec::from_iter(domains)).await?;
+        let mut model = Model {
+            source: self.model(source).await?,
+            including: like.options,
+            positions: Vec::new(),
+        };
         for source in &model.source.columns {
             model.positions.push(self.table(id)?.columns.len() as u16);
             if source.dropped {
@@ -226,7 +227,6 @@ impl Ddl<'_> {
             columns.iter().map(|&at| model.positions[usize::from(at)]).collect::<Vec<_>>()
         };
         for check in model.source.checks.iter().filter(|_| model.includes(Model::CONSTRAINTS)) {
-            self.rely_on(&check.expression.uses).await?;
             self.add_stored_check(id, &check.name, check.expression.clone(), true).await?;
         }
         if !model.includes(Model::INDEXES) {

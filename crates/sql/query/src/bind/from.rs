@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, JoinType};
-use tidepool_catalog::{self as catalog, ObjectId, Privileges, Relation, Table, View};
+use tidepool_catalog::{self as catalog, ObjectId, Privileges, Relation, RowUse, Table, View};
 use tidepool_types::{Result, SqlError, Text, Type, bail, common_type, sql_error};
 
 use super::call::Call;
@@ -118,7 +118,8 @@ impl<'a> Binder<'a> {
                 self.level().locked.extend(target);
                 self.hide_unreadable(&of);
                 self.tables_read.push(of.clone());
-                let mut scan = self.scan(of.clone())?;
+                let mut scan =
+                    self.scan_for(of.clone(), if locks { RowUse::Lock } else { RowUse::Read })?;
                 if name.inh {
                     if locks {
                         self.refuse_with_children(table, "locking rows of")?;
@@ -266,7 +267,7 @@ impl<'a> Binder<'a> {
         let scan = Scan {
             of,
             is_guarded: self.guards_scans,
-            is_target: false,
+            row_use: RowUse::Read,
             alias,
             indexes: indexes.into(),
             access,
@@ -290,9 +291,13 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn scan_of_target(&mut self, of: TableSlots) -> Result<Node> {
+        self.scan_for(of, RowUse::Write)
+    }
+
+    fn scan_for(&mut self, of: TableSlots, row_use: RowUse) -> Result<Node> {
         let mut node = self.scan(of)?;
         if let Kind::Scan(scan) = &mut node.kind {
-            scan.is_target = true;
+            scan.row_use = row_use;
         }
         Ok(node)
     }

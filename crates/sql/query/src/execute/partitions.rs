@@ -70,7 +70,7 @@ impl PartitionScan {
         let Some(all) = &self.of.partitions else { return Ok(()) };
         for planned in chosen.iter().map(|partition| &all.leaves[partition].table) {
             host.catalog_session()
-                .enter_partition(host.transaction(), planned, self.is_target)
+                .enter_partition(host.transaction(), planned, self.row_use)
                 .await?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidepool_catalog::{Index, ObjectId, Table};
+use tidepool_catalog::{Index, ObjectId, RowUse, Table};
 use tidepool_txn::LockMode;
 use tidepool_types::Text;
 
@@ -26,7 +26,7 @@ pub struct PartitionScan {
     pub of: TableSlots,
     /// The partition that each input reads, in ascending order.
     pub leaves: Vec<ObjectId>,
-    pub is_target: bool,
+    pub row_use: RowUse,
     pub tests: Vec<KeyTest>,
     /// What every input is sorted by, if they are to be merged.
     pub order: Vec<SortKey>,
@@ -39,8 +39,7 @@ pub struct Scan {
     pub of: TableSlots,
     /// Policies hide some of its rows, which the planner must then not look at either.
     pub is_guarded: bool,
-    /// The statement changes the rows that this finds.
-    pub is_target: bool,
+    pub row_use: RowUse,
     pub alias: Text,
     /// One for each of the table's indexes.
     pub indexes: Arc<[IndexShape]>,

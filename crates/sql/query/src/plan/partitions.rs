@@ -81,7 +81,7 @@ impl Planner<'_> {
         let kind = Kind::Partitions(Box::new(PartitionScan {
             of: of.clone(),
             leaves,
-            is_target: scan.is_target,
+            row_use: scan.row_use,
             tests,
             order,
             places,
@@ -98,15 +98,13 @@ pub fn enter_partitions(program: &Program, table_locks: &mut Vec<TableLock>) {
         if let Kind::Partitions(scan) = &node.kind
             && !is_parameterized(scan)
         {
-            scan.leaves
-                .iter()
-                .for_each(|&leaf| *all.entry(leaf).or_insert(false) |= scan.is_target);
+            for &leaf in &scan.leaves {
+                let strongest = all.entry(leaf).or_insert(scan.row_use);
+                *strongest = scan.row_use.max(*strongest);
+            }
         }
     });
-    for (leaf, is_written) in all {
-        table_locks
-            .extend(is_written.then(|| leaf.writers_lock()).into_iter().chain([leaf.table_lock()]));
-    }
+    table_locks.extend(all.into_iter().flat_map(|(leaf, row_use)| row_use.table_locks(leaf)));
 }
 
 pub(super) fn parameterized_scans(program: &Program) -> Vec<PartitionScan> {

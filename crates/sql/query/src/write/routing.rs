@@ -201,12 +201,13 @@ impl TableWriter {
     /// A row may not move out of a partitioned table that a foreign key refers to. No action of that key
     /// would fit: ON UPDATE has no parent to follow, and ON DELETE would let an UPDATE delete children.
     fn expect_same_references(&self, host: &dyn Host, source: &TableLayout) -> Result<()> {
-        let stays_in = |parent| self.layout.referenced_by.iter().any(|it| it.1.parent == parent);
+        let (catalog, root) = (host.catalog_session().last_seen(), &self.named.table.name);
+        let stays_in =
+            |parent| catalog.ancestors_of(self.layout.table.id).any(|it| it.id == parent);
         let mut parents = source.referenced_by.iter().map(|(_, key)| key.parent);
         let left = parents.find(|&parent| parent != source.table.id && !stays_in(parent));
         let is_enforced = !source.table.ignores_foreign_keys && !host.is_replica();
         let Some(left) = left.filter(|_| is_enforced) else { return Ok(()) };
-        let (catalog, root) = (host.catalog_session().last_seen(), &self.named.table.name);
         let left = catalog.table(left).map_or("", |table| &table.name);
         Err(sql_error!(
             FEATURE_NOT_SUPPORTED,

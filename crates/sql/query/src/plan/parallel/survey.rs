@@ -88,7 +88,7 @@ impl<'a> Survey<'a> {
                 false
             }
             Kind::Scan(scan) => {
-                !scan.is_target
+                scan.row_use != tidepool_catalog::RowUse::Write
                     && !self.locked.contains(&scan.of.first)
                     && scan.access.searches.is_empty()
             }
