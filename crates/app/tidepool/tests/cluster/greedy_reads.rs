@@ -62,3 +62,31 @@ fn a_key_that_is_longer_than_a_frame_matches_no_row() {
     }
     assert_that_no_node_was_lost(&cluster);
 }
+
+#[test]
+fn long_lists_and_values_are_not_copied_for_each_partition_or_key() {
+    let cluster = start("--nodes 1 --threads 1");
+    let reader = &mut cluster.connect(0);
+    let partition =
+        |day| format!("CREATE TABLE day{day} PARTITION OF entries FOR VALUES IN ({day});");
+    let schema = format!(
+        "CREATE TABLE entries (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day); {}
+         INSERT INTO entries SELECT n, n % 256 FROM generate_series(1, 1000) n;
+         CREATE TABLE payments (account int, reference text, PRIMARY KEY (account, reference));
+         INSERT INTO payments VALUES (1, 'a'), (1, 'z')",
+        String::from_iter((0..256).map(partition))
+    );
+    reader.batch_execute(&schema).unwrap();
+    let pairs = Vec::from_iter((0..5000).map(|id| format!("({id}, {})", id % 512))).join(", ");
+    let accounts = Vec::from_iter((0..2000).map(|id| id.to_string())).join(", ");
+    let of_accounts = format!("payments WHERE account IN ({accounts}) AND reference");
+    for (source, count) in [
+        (format!("entries WHERE (id, day) IN ({pairs})"), "511"),
+        (format!("{of_accounts} = repeat('x', 500000)"), "0"),
+        (format!("{of_accounts} > repeat('x', 500000)"), "1"),
+    ] {
+        assert_eq!(rows(reader, &format!("SELECT count(*) FROM {source}")), [count]);
+        let peak_mib = crate::shortages::peak_mib(&cluster, "node0");
+        assert!(peak_mib < 600, "{peak_mib} MiB for {:.40}", source);
+    }
+}

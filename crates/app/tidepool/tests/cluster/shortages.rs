@@ -19,7 +19,7 @@ fn start_within_limit(arguments: &str) -> Cluster {
     Cluster::start_in(&[("TIDEPOOL_MEMORY_MIB", &limit)], TIDEPOOL, &words(arguments))
 }
 
-fn peak_mib(cluster: &Cluster, name: &str) -> usize {
+pub fn peak_mib(cluster: &Cluster, name: &str) -> usize {
     memory_mib(cluster, name, "VmHWM:")
 }
 

@@ -43,6 +43,41 @@ fn endless_recursion_is_an_error() {
     );
 }
 
+fn nested(shape: &str, innermost: &str, depth: usize) -> String {
+    (0..depth).fold(innermost.to_owned(), |inner, _| shape.replace('?', &inner))
+}
+
+#[test]
+fn an_expression_that_doubles_at_each_level_is_too_complex() {
+    let cases = [
+        nested("((true, v) <= (?, v))", "v > 1", 11),
+        nested("row((?).*)::pair", "row(v, v)::pair", 17),
+    ];
+    let cases = cases.map(|it| {
+        format!("CREATE TYPE pair AS (a int, b int); SELECT {it} FROM (VALUES (1)) t (v)")
+    });
+    assert_all_fail("54001", "", &cases.each_ref().map(String::as_str));
+}
+
+#[test]
+fn planning_does_not_multiply_its_choices() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.query("CREATE TABLE t (id int PRIMARY KEY, v int, w int); CREATE INDEX ON t (v); CREATE INDEX ON t (w);
+        INSERT INTO t VALUES (0, 0, 0)").lines();
+    let ors = Vec::from_iter((1..1000).map(|it| format!("(v < {it} OR w > {it})"))).join(" AND ");
+    let exists =
+        |query| nested(&format!("EXISTS (SELECT FROM ({query}) b WHERE b.v = a.id)"), "true", 24);
+    for condition in [
+        ors,
+        exists("SELECT * FROM t a WHERE ? ORDER BY w, v, -id LIMIT 5"),
+        exists("SELECT min(id) + max(id) AS v FROM t a WHERE ?"),
+    ] {
+        let answers = client.query(&format!("EXPLAIN SELECT FROM t a WHERE {condition}")).lines();
+        assert_eq!(answers.last().unwrap(), "EXPLAIN");
+    }
+}
+
 #[test]
 fn a_huge_value_is_an_error() {
     assert_all_fail(

@@ -129,6 +129,8 @@ impl Binder<'_> {
         if left.len() != right.len() {
             bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
         }
+        // A list of rows copies the left one for each.
+        tidepool_types::check_interrupt()?;
         let mut pairs: Vec<_> = left.into_iter().zip(right).collect();
         let Some((left, right)) = pairs.pop() else {
             bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
@@ -231,9 +233,6 @@ impl Binder<'_> {
                 let below = binder.test("<=", value.clone(), high.clone())?;
                 let mut test = Operation::And.of([above, below]);
                 if symmetric {
-                    if test.size() > 1000 {
-                        return Err(crate::parse::too_deep());
-                    }
                     let above = binder.test(">=", value.clone(), high)?;
                     let reversed = Operation::And.of([above, binder.test("<=", value, low)?]);
                     test = Operation::Or.of([test, reversed]);

@@ -17,15 +17,22 @@ const MAX_PARAMETERS: usize = 65_535;
 /// Of rows within rows. Each of a chain of CTEs can double their fields.
 const MAX_ROW_NESTING: usize = 200;
 const MAX_NESTED_FIELDS: usize = 100_000;
+/// Some constructs copy their operands, so that nesting them would double an expression's size at each level. It may
+/// be larger than its text accounts for by only this much.
+pub(super) const MAX_COPIED_SIZE: usize = 200_000;
+const MAX_SIZE_PER_PART: usize = 16;
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
-        let outer = self.written.take();
+        let (outer, earlier_parts) = (self.written.take(), self.parts.get());
         let bound =
             self.nested(|binder| binder.deriving_collation(node, |binder| binder.dispatch(node)))?;
         self.written = outer;
         self.note_domain(node, &bound.data_type);
-        if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) {
+        let most_size = MAX_COPIED_SIZE + MAX_SIZE_PER_PART * (self.parts.get() - earlier_parts);
+        if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS)
+            || bound.expr.size() > most_size
+        {
             return Err(crate::parse::too_deep());
         }
         Ok(match node {

@@ -586,6 +586,9 @@ pub fn fields(catalog: &Catalog, row: Typed) -> Result<Vec<Column>> {
     let Some(fields) = row.data_type.fields() else {
         bail!(WRONG_OBJECT_TYPE, "type {} is not composite", row.data_type);
     };
+    if row.expr.size() * fields.len().saturating_sub(1) > super::scalar::MAX_COPIED_SIZE {
+        return Err(crate::parse::too_deep());
+    }
     Ok((0..fields.len()).map(|index| field_at(catalog, &row, index)).collect())
 }
 

@@ -83,7 +83,14 @@ async fn prefixes<'p>(
             }
             (KeyTerm::Value(expr), _) => match run.evaluate(host, expr).await? {
                 Value::Null => return Ok(Vec::new()),
-                value => prefixes.iter_mut().for_each(|it| value.write_key(order, &mut it.1)),
+                value if let [(_, only)] = &mut prefixes[..] => value.write_key(order, only),
+                value => {
+                    let suffix = short_key(&value, order);
+                    for (_, key) in &mut prefixes {
+                        run.rest().await?;
+                        key.extend_from_slice(&suffix);
+                    }
+                }
             },
             (KeyTerm::AnyOfSubquery { column, .. }, listed) => {
                 let listed = listed.as_ref().expect("it has just run");
@@ -98,7 +105,8 @@ async fn prefixes<'p>(
                 let Value::Array(array) = run.evaluate(host, array).await? else {
                     return Ok(Vec::new());
                 };
-                let shorter = std::mem::take(&mut prefixes);
+                let mut shorter = std::mem::take(&mut prefixes);
+                shorter.iter_mut().for_each(|it| it.1.shorten());
                 for value in array.elements.iter().filter(|value| !value.is_null()) {
                     run.rest().await?;
                     for (row, mut key) in shorter.iter().cloned() {
@@ -164,14 +172,16 @@ pub async fn ranges_after<'p>(
     if order.descending {
         bounds.reverse();
     }
+    let bounds =
+        bounds.map(|it| it.map(|(value, inclusive)| (short_key(&value, order), inclusive)));
     // Without a bound, the edge is just inside the bytes that stand for NULL.
-    let edge = |mut key: Key, bound: &Option<(Value, bool)>, is_end: bool| match bound {
+    let edge = |mut key: Key, bound: &Option<(Key, bool)>, is_end: bool| match bound {
         None => {
             key.push(if is_end { 0xff } else { 0x01 });
             Some(key)
         }
-        Some((value, inclusive)) => {
-            value.write_key(order, &mut key);
+        Some((suffix, inclusive)) => {
+            key.extend_from_slice(suffix);
             if *inclusive == is_end { key.prefix_end() } else { Some(key) }
         }
     };
@@ -181,7 +191,20 @@ pub async fn ranges_after<'p>(
             end: edge(prefix, &bounds[1], true),
         })
     };
-    Ok(prefixes.into_iter().filter_map(range).collect())
+    let mut ranges = Vec::with_capacity(prefixes.len());
+    for prefix in prefixes {
+        run.rest().await?;
+        ranges.extend(range(prefix));
+    }
+    Ok(ranges)
+}
+
+/// For a value that is appended to each of many keys.
+fn short_key(value: &Value, order: KeyOrder) -> Key {
+    let mut key = Key::new();
+    value.write_key(order, &mut key);
+    key.shorten();
+    key
 }
 
 /// The values of `key IN (SELECT ...)`, if they are too many for memory. They are in order there, so

@@ -5,7 +5,7 @@ use tidepool_types::KeyOrder;
 use super::Demand;
 use super::keys::{Match, Matcher, listed_values};
 use super::rewrite::Planner;
-use crate::expr::{Expr, Operation};
+use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Access, Estimate, KeyTerm, Kind, Node, Scan};
 
 /// A wait for other nodes, however many pages answer at once.
@@ -24,6 +24,8 @@ const WIDE_SHARE: f64 = 0.3;
 const SEARCHED_SHARE: f64 = 0.001;
 /// Each choice of an OR that is scanned by itself must test all the earlier ones.
 const MAX_APPENDED_CHOICES: usize = 16;
+/// Each OR is tried together with all other conditions. Any more than these only filter the rows.
+const MAX_TRIED_ORS: usize = 8;
 
 /// With the gaps between them, so many ranges are read in one round trip.
 const MAX_SKIPPED_VALUES: usize = 31;
@@ -61,6 +63,11 @@ impl Planner<'_> {
         }
         let whole = self.plan_path(scan.clone(), conditions.clone(), demand);
         let ors = (0..conditions.len()).filter(|&at| may_append(&conditions[at]));
+        let parts = scan.indexes.iter().flat_map(|it| it.parts.iter().chain(&it.predicate));
+        let mut keyed =
+            Slots::from_iter(scan.of.table.key_columns().iter().map(|&at| scan.of.column(at)));
+        parts.for_each(|part| part.add_slots_to(&mut keyed));
+        let ors = ors.filter(|&at| all_choices_read(&conditions[at], &keyed)).take(MAX_TRIED_ORS);
         let appended =
             ors.filter_map(|at| self.plan_choices(&scan, &conditions, at, whole.estimate.rows));
         let cost = |node: &Node| demand.cost_of(node.estimate);
@@ -75,6 +82,7 @@ impl Planner<'_> {
         let mut shared = conditions.to_vec();
         let (either, mut arms, mut cost) = (shared.remove(at), Vec::new(), 0.0);
         for choice in either.arguments() {
+            self.effort.may_go_on().then_some(())?;
             let own = choice.clone().into_conjuncts().into_iter().chain(shared.clone());
             let arm = self.plan_path(scan.clone(), own.collect(), &Demand::default());
             cost += arm.estimate.cost;
@@ -187,9 +195,13 @@ impl Planner<'_> {
         let mut best =
             Candidate { access: found.access, estimate: Estimate::default(), share, settled };
 
-        for (at, either) in
-            matcher.conditions.iter().enumerate().filter(|it| !is_point && is_either(it.1))
-        {
+        let is_promising = |it: &Expr| {
+            is_either(it)
+                && all_choices_read(it, &path.parts.iter().flat_map(|it| it.0.slots()).collect())
+        };
+        let ors =
+            matcher.conditions.iter().enumerate().filter(|it| !is_point && is_promising(it.1));
+        for (at, either) in ors.take(MAX_TRIED_ORS) {
             let Some((choices, is_exact)) = matcher.choices(either, &path.parts) else { continue };
             // A long list is of like choices.
             let first = &choices[..choices.len().min(4)];
@@ -290,6 +302,14 @@ impl Planner<'_> {
 
 fn is_either(condition: &Expr) -> bool {
     matches!(condition, Expr::Apply(Operation::Or, _)) && condition.is_plain()
+}
+
+/// Of those that may be true.
+fn all_choices_read(either: &Expr, slots: &Slots) -> bool {
+    either
+        .arguments()
+        .iter()
+        .all(|choice| choice.reads_any(slots) || choice.as_constant().is_some())
 }
 
 fn is_by_whole_keys(path: &Path<'_>, access: &Access) -> bool {

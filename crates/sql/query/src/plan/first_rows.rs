@@ -30,7 +30,7 @@ impl Planner<'_> {
         let ordered = keys.starts_with(&demand.order);
         let (rows, most) = if ordered { (demand.rows, demand.most.clone()) } else { (None, None) };
         let wanted = Demand { order: keys.clone(), rows, most };
-        let spare = (wanted.most.is_some() && keys.len() > 1 && may_replan(&input))
+        let spare = (wanted.most.is_some() && keys.len() > 1 && self.may_replan(&input))
             .then(|| (input.clone(), conditions.clone()));
         let mut sorted = self.plan(input, conditions, &wanted);
         if !sorted.estimate.ordered {
@@ -69,6 +69,20 @@ impl Planner<'_> {
         })
     }
 
+    /// Nested limits would each try their own ways, in exponential time.
+    fn may_replan(&self, node: &Node) -> bool {
+        let (mut nodes, mut has_choices) = (0, false);
+        node.for_each(&mut |node| {
+            nodes += 1;
+            has_choices |=
+                matches!(node.kind, Kind::Limit { .. } | Kind::Sort { .. } | Kind::Aggregate(_));
+        });
+        nodes <= MAX_REPLANNED_NODES
+            && !has_choices
+            && !node.is_volatile()
+            && self.effort.may_try_more()
+    }
+
     fn rows_of_each(&self, keys: &[Expr], planned: &Node) -> f64 {
         self.estimator
             .distinct(keys)
@@ -84,7 +98,7 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Option<Node> {
         let count =
-            demand.most.clone().filter(|_| aggregate.sets.len() == 1 && may_replan(input))?;
+            demand.most.clone().filter(|_| aggregate.sets.len() == 1 && self.may_replan(input))?;
         if aggregate.sets[0].len() != aggregate.keys.len() {
             return None;
         }
@@ -121,7 +135,7 @@ impl Planner<'_> {
         if keys.is_empty()
             || !aggregate.keys.iter().all(|key| keys.contains(&key.1))
             || !aggregate.can_stream()
-            || !may_replan(input)
+            || !self.may_replan(input)
         {
             return None;
         }
@@ -259,17 +273,6 @@ pub(super) fn limited(kind: Kind, input: Node, demand: &Demand) -> Node {
 pub(super) fn reads_all_first(node: &Node) -> bool {
     matches!(node.kind, Kind::Sort { .. } | Kind::Aggregate(_) | Kind::Window(_))
         || node.inputs.iter().any(reads_all_first)
-}
-
-/// Nested limits would each try their own ways, in exponential time.
-fn may_replan(node: &Node) -> bool {
-    let (mut nodes, mut has_choices) = (0, false);
-    node.for_each(&mut |node| {
-        nodes += 1;
-        has_choices |=
-            matches!(node.kind, Kind::Limit { .. } | Kind::Sort { .. } | Kind::Aggregate(_));
-    });
-    nodes <= MAX_REPLANNED_NODES && !has_choices && !node.is_volatile()
 }
 
 /// If the condition is like `row_number() OVER (ORDER BY ...) <= 40`: how many rows, and their peers, can meet it.

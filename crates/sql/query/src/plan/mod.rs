@@ -9,6 +9,7 @@ mod ahead;
 mod assumptions;
 mod early_checks;
 mod effects;
+mod effort;
 mod equalities;
 mod estimate;
 mod first_rows;
@@ -114,6 +115,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
         estimator,
         locks_rows,
         cte_rows: Vec::new(),
+        effort: effort::Effort::default(),
         guarded_ctes: guards::guarded_ctes(ctes),
     };
     if !evidence.statistics.is_empty() {
@@ -176,7 +178,7 @@ fn improve_tree(
     planner.estimator.oracle.decide_tree(node);
     guards::sink_below_lateral_calls(node);
     *node = planner.plan(std::mem::take(node), Vec::new(), &Demand { rows, ..Demand::default() });
-    tidepool_types::check_interrupt()?;
+    planner.effort.outcome()?;
     repeated::hash_repeated_scans(node);
     prune::prune(node, &needed);
 

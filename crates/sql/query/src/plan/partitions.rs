@@ -3,17 +3,21 @@
 //! Most statements' values are parameters, so partitions are pruned when the scan starts. Those that
 //! constants rule out are not even planned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_catalog::{ObjectId, Restriction, Strategy};
 use tidepool_txn::TableLock;
 use tidepool_types::{Comparison, Value};
 
 use super::Demand;
+use super::equalities::equalities;
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slot};
 use crate::node::{Estimate, Kind, Node, PartitionScan, Program, Scan, SortKey, TableSlots};
 use crate::partitions::{KeyTest, Partitions, Relation};
+
+/// Of the conditions, of which each partition's scan has a copy, in all.
+const MAX_COPIED_SIZE: usize = 1_000_000;
 
 impl Planner<'_> {
     pub(super) fn plan_partitions(
@@ -30,9 +34,10 @@ impl Planner<'_> {
                 && it.reads(|slot| of.contains(slot))
         };
         // Which partition a row came from is known only above the partitions' own scans.
-        let (above, conditions): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| {
-            it.reads(|slot| Some(slot) == of.partition()) || it.any(is_for_each_row)
-        });
+        let (mut above, mut conditions): (Vec<_>, Vec<_>) =
+            conditions.into_iter().partition(|it| {
+                it.reads(|slot| Some(slot) == of.partition()) || it.any(is_for_each_row)
+            });
         let (mut tests, bounds) = (Vec::new(), super::widening::narrow_bounds(&conditions, of));
         for part in partitions.routers.values().flat_map(|router| &router.key) {
             if tests.iter().all(|test: &KeyTest| test.part != *part) {
@@ -45,6 +50,9 @@ impl Planner<'_> {
         let mut leaves =
             partitions.prune(of.table.id, &Vec::from_iter(tests.iter().filter_map(constant)));
         leaves.sort_unstable();
+        if leaves.len() > 1 {
+            above.extend(take_large(&mut conditions, MAX_COPIED_SIZE / leaves.len(), of));
+        }
 
         let plan_arm = |id: &ObjectId| {
             let leaf = &partitions.leaves[id];
@@ -54,7 +62,8 @@ impl Planner<'_> {
             let arm = Scan { of, indexes: indexes.into(), ..scan.clone() };
             self.estimator.within(&scan.of, *id, || self.plan_scan(arm, conditions.clone(), demand))
         };
-        let arms: Vec<Node> = leaves.iter().map(plan_arm).collect();
+        let arms: Vec<Node> =
+            leaves.iter().take_while(|_| self.effort.may_go_on()).map(plan_arm).collect();
         let is_late = |test: &&KeyTest| test.value.as_constant().is_none();
         let share = match tests.iter().find(is_late).map(|test| test.relation) {
             Some(Relation::Compares(Comparison::Equal)) => 1.0 / arms.len().max(1) as f64,
@@ -88,6 +97,44 @@ impl Planner<'_> {
         }));
         self.filtered(Node { estimate, ..kind.over(arms) }, above)
     }
+}
+
+/// Takes out the conditions for which there is no `room`. A list of rows leaves a list of values for each column.
+fn take_large(conditions: &mut Vec<Expr>, mut room: usize, of: &TableSlots) -> Vec<Expr> {
+    let mut fits = |it: &Expr| room.checked_sub(it.size()).map(|rest| room = rest).is_some();
+    let large = Vec::from_iter(conditions.extract_if(.., |it| !fits(it)));
+    for condition in &large {
+        let Expr::Apply(Operation::Or, choices) = condition else { continue };
+        let lists = choices[0].slots().into_iter().filter_map(|column| {
+            let values: Vec<_> = choices
+                .iter()
+                .map(|it| value_in(it, column, of).cloned())
+                .collect::<Option<_>>()?;
+            let constants: Option<BTreeSet<_>> =
+                values.iter().map(|it| it.as_constant().cloned()).collect();
+            Some(match constants {
+                // Its copies share the array.
+                Some(all) => Operation::InSorted
+                    .of([Expr::Slot(column), Expr::Constant(Value::array(Vec::from_iter(all)))]),
+                None => {
+                    let test = Box::new(Operation::Compare(Comparison::Equal));
+                    Operation::Quantified { test, all: false }
+                        .of([Expr::Slot(column), Operation::Array.of(values)])
+                }
+            })
+        });
+        conditions.extend(lists.filter(&mut fits));
+    }
+    large
+}
+
+/// The one value that a column has wherever `condition` holds.
+fn value_in<'e>(condition: &'e Expr, column: Slot, of: &TableSlots) -> Option<&'e Expr> {
+    if let Expr::Apply(Operation::And, parts) = condition {
+        return parts.iter().find_map(|part| value_in(part, column, of));
+    }
+    let is_fixed = |value: &Expr| value.is_plain() && !value.reads(|slot| of.contains(slot));
+    equalities(condition).find(|it| it.0 == column && is_fixed(it.1)).map(|it| it.1)
 }
 
 /// Adds the partitions that a statement enters as it starts, when DDL can still make it bind again. Those that its

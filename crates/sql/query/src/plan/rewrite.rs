@@ -32,12 +32,16 @@ pub struct Planner<'a> {
     pub cte_rows: Vec<f64>,
     /// See [`super::guards::guarded_ctes`].
     pub guarded_ctes: Vec<bool>,
+    pub effort: super::effort::Effort,
 }
 
 impl Planner<'_> {
     /// A plan for the rows of `node` that meet `conditions`, none of which is volatile. A slot
     /// that `node` doesn't fill is constant for as long as it runs.
     pub(super) fn plan(&self, node: Node, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
+        if !self.effort.may_go_on() {
+            return Node { estimate: Estimate { rows: 1.0, cost: 1.0, ordered: true }, ..node };
+        }
         let guards = match node.kind {
             // These run nothing by themselves, or hand such conditions on.
             Kind::Unit
@@ -311,6 +315,7 @@ impl Planner<'_> {
         if !aggregate.keys.is_empty()
             || aggregate.calls.is_empty()
             || !is_simple
+            || !self.effort.may_try_more()
             || nodes > 8 * MAX_ESTIMATED_NODES
             || input.is_volatile()
         {
