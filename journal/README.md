@@ -85,6 +85,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A restart that costs what it missed, and a shorter silence](store-restarts.md)
 - [Other groups as witnesses of an old disk](witnesses.md)
 - [Waiting for every witness, and heeding a late one](late-evidence.md)
+- [Judging a start again, however much later](saved-trials.md)
+- [Why a store that was written off needs both peers](written-off-store-needs-both-peers.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)
 - [What 300 GB showed about catching up](three-hundred-gigabytes.md)

@@ -19,6 +19,7 @@
 | Four or five stores | Noticed, since all others are witnesses (`late_evidence`) |
 | A store's count comes after the boot | The boot waits for it |
 | A node's count comes after the boot | Both stores stop when it comes, whether the second disk was wiped or put back. What clients read until then can't be taken back |
-| The same, and one of the two stores restarts first, or the old disk is a former holder's | **Not noticed.** Who booted with whom is kept only in memory, and only among peers. A record of each start could close this, and was not built |
+| The same, and the two stores restart first | Noticed, since [each such start is saved](saved-trials.md) |
+| The same, and the old disk is a former holder's | **Not noticed.** Who booted with whom is kept only among peers |
 | Three stores, the third away, and no node left | No fix is possible. The disks are bit for bit those of an earlier power cut and one lost disk, from which the cluster must start |
 | A step back of under 100 ms | The same: no survivor has anything that differs. Only a third sync in every commit would leave a trace |

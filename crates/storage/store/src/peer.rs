@@ -12,7 +12,7 @@ use tidepool_store_client::protocol::{LogState, MapNews, PageCopy, Progress, Run
 use tidepool_store_client::{RangeSet, Seat, Slice};
 
 use crate::journal::Space;
-use crate::record::{Doubts, ShareStanding};
+use crate::record::{Doubts, ShareStanding, Start};
 use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,24 +21,16 @@ pub(crate) struct PeerMessage {
     pub map: MapNews,
     pub doubts: Doubts,
     pub start: Start,
+    /// Those of its earlier processes that had companions, and a bad disk.
+    pub bad_starts: Vec<Start>,
     pub fenced: RangeSet,
     /// The most that the sender has heard of each store, by id.
     pub progress: Vec<Progress>,
+    /// The same for each of its own earlier runs, and of the receiver's.
+    pub earlier_counts: Vec<(StoreId, Progress)>,
     /// Nodes are writing to the sender.
     pub is_busy: bool,
     pub body: Body,
-}
-
-/// What is known of the disk that the sender's process started on.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Start {
-    /// No other process of the store has this number.
-    pub process: u64,
-    pub count: Progress,
-    /// These outlast its catch-up.
-    pub doubts: Doubts,
-    /// Some seat has yet to catch up.
-    pub is_on_trial: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

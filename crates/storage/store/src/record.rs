@@ -3,6 +3,7 @@
 //! Changing any of these types, or any that they hold, changes the format of the data directory.
 //! Variants are only ever added, at the end, so that the earlier format can still be read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,8 @@ pub(crate) enum Record {
     TreeRangesDropped(TreeSet),
     /// Replaces the previous one.
     Placed(Standing),
+    /// Oldest first. Replaces the previous one.
+    Trials(Vec<Trial>),
 }
 
 impl Record {
@@ -162,6 +165,27 @@ impl Doubts {
     pub fn shares_a_loss_with(self, other: Doubts) -> bool {
         self.any() && other.any() && (self.has_lost_data || other.has_lost_data)
     }
+}
+
+/// What is known of the disk that a store's process started on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Start {
+    /// No other process of the store has this number.
+    pub process: u64,
+    pub count: Progress,
+    /// These outlast its catch-up.
+    pub doubts: Doubts,
+    /// Some seat has yet to catch up.
+    pub is_on_trial: bool,
+}
+
+/// One start of a replica, with those of the peers that it copied from before their disks were proved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trial {
+    pub start: Start,
+    /// The number that the process counted under, once it has ended.
+    pub run: Option<u64>,
+    pub companions: BTreeMap<StoreId, Start>,
 }
 
 /// What a replica knows of one slice's seats. Peers tell each other in every message.

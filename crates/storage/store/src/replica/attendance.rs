@@ -12,8 +12,9 @@ use tidepool_store_client::COPIES;
 use tidepool_store_client::map::{FEW_STORES, Version};
 
 use super::Replica;
-use crate::peer::{Body, Report, Start};
+use crate::peer::{Body, Report};
 use crate::planner::{Sighting, Survey};
+use crate::record::Start;
 
 /// For news, and for a store that is looking for its cluster.
 const QUICK_HEARTBEAT: Duration = Duration::from_millis(20);
@@ -34,7 +35,7 @@ pub(super) struct Presence {
     /// When it began to be heard without a break, if it has spoken since the journal was opened.
     heard_since: Option<Moment>,
     refuses_calls: bool,
-    /// An operator has said not to wait for it.
+    /// An operator has said not to wait for it, and it has not spoken since.
     pub is_given_up: bool,
     /// As of its last message.
     pub start: Start,

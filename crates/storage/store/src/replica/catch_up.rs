@@ -252,17 +252,16 @@ impl Share {
     /// Why this store's answers can't bring the share up to date.
     pub fn obstacle(
         &self,
-        own: Doubts,
+        replica: &Replica,
         (peer, theirs, word): (StoreId, Doubts, &Word),
     ) -> Option<Condition> {
         let shares_a_loss = match self.placement.seat_of(peer) {
-            Some(_) => own.shares_a_loss_with(theirs),
+            Some(_) => replica.doubts.shares_a_loss_with(theirs),
             None => self.is_bereft_with_former(word),
         };
-        (shares_a_loss
-            && self.catch_up.stage > Stage::Introducing
-            && !self.catch_up.waiver.accepts_bad_disks)
-            .then_some(Condition::Bereft { with: Some(peer) })
+        let other = shares_a_loss.then_some(peer).or_else(|| replica.trials.shared_loss())?;
+        (self.catch_up.stage > Stage::Introducing && !self.catch_up.waiver.accepts_bad_disks)
+            .then_some(Condition::Bereft { with: Some(other) })
     }
 
     /// Takes the answer to a step that has just one question.

@@ -11,14 +11,26 @@ use crate::peer::{Body, PeerMessage, Word};
 
 impl Replica {
     pub(super) fn handle_peer(&mut self, peer: StoreId, message: PeerMessage) {
-        let PeerMessage { sender, map, doubts, start, fenced, progress, is_busy, body } = message;
+        let PeerMessage {
+            sender,
+            map,
+            doubts,
+            start,
+            bad_starts,
+            fenced,
+            progress,
+            earlier_counts,
+            is_busy,
+            body,
+        } = message;
         if sender != peer || peer == self.config.me || !self.hear_map(peer, &map, &body) {
             return;
         }
         self.note_presence(peer);
+        self.take_back(peer);
         self.learn_fences(&fenced);
-        self.hear_counts(peer, progress);
-        self.hear_start(peer, start);
+        self.hear_counts(peer, progress, earlier_counts);
+        self.hear_starts(peer, start, &bad_starts);
         match body {
             Body::Count => {}
             Body::Heartbeat(report) => {
@@ -50,9 +62,11 @@ impl Replica {
             sender: self.config.me,
             map: self.map_news(Party::Store(peer), theirs.unwrap_or(self.map.version)),
             doubts: self.doubts,
-            start: self.trial.start,
+            start: self.trials.current.start,
+            bad_starts: self.trials.bad_starts(),
             fenced: self.fenced.clone(),
             progress: self.counts_to_tell(),
+            earlier_counts: self.counts.earlier_for(peer),
             is_busy: self.pace.is_busy(self.now),
             body,
         };
@@ -74,7 +88,7 @@ impl Replica {
             if self.map.cluster.is_none() {
                 self.was_empty = true;
                 self.doubts.has_lost_data |= map.version > 1;
-                self.trial.start.doubts.add(self.doubts);
+                self.trials.current.start.doubts.add(self.doubts);
             }
             self.follow_map(map);
         }

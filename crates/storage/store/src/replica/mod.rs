@@ -40,12 +40,12 @@ use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
 use self::questions::Pace;
 use self::share::Share;
-use self::trial::Trial;
+use self::trial::Trials;
 use self::upkeep::Upkeep;
 use crate::contents::{self, Contents};
 use crate::journal::{BatchNumber, Journal, Location};
-use crate::peer::{Body, PeerMessage, Start};
-use crate::record::{Doubts, Record, Standing};
+use crate::peer::{Body, PeerMessage};
+use crate::record::{Doubts, Record, Standing, Start};
 use crate::{Condition, Config, Disk, LaneStatus, PageCounts, StoreError, groups};
 
 /// A reply takes no more pages or entries once it holds this much.
@@ -80,7 +80,7 @@ pub struct Replica {
     /// The batch that has the last change to its [`Standing`].
     standing_batch: BatchNumber,
     counts: Counts,
-    trial: Trial,
+    trials: Trials,
     /// It has learned its cluster from another store.
     was_empty: bool,
     attendance: Attendance,
@@ -106,7 +106,7 @@ impl Replica {
         let (me, birth) = (config.me, disk.birth());
         let mut contents = contents::for_lane(lane, &config);
         let mut standing = Ok(Standing { store: me, birth, ..Standing::default() });
-        let mut counts = Counts::new(me);
+        let (mut counts, mut trials) = (Counts::new(me), Vec::new());
         let mut journal = Journal::open(
             disk,
             config.segment_sizes(lane),
@@ -115,6 +115,7 @@ impl Replica {
             config.trusts_old_files,
             |journal, record, location| match record {
                 Record::Placed(saved) => standing = Ok(saved),
+                Record::Trials(saved) => trials = saved,
                 Record::Standing(saved) => standing = saved.migrate(lane, config.section_mask),
                 Record::Progress(key, saved) => {
                     counts.replay(groups::store_of_count(me, key), saved)
@@ -145,7 +146,7 @@ impl Replica {
             has_found_damage: false,
             standing_batch: BatchNumber::default(),
             counts,
-            trial: Trial::default(),
+            trials: Trials::default(),
             was_empty: false,
             attendance: Attendance::default(),
             pace: Pace::default(),
@@ -158,7 +159,8 @@ impl Replica {
             now,
         };
         let (process, count) = (replica.next_number(), replica.progress_to_tell(false));
-        replica.trial = Trial::new(Start { process, count, doubts, is_on_trial: true }, now);
+        replica.trials =
+            Trials::new(Start { process, count, doubts, is_on_trial: true }, now, trials);
         if is_damaged {
             // In the first batch, whose list of segments covers up what is missing.
             replica.note_damage();

@@ -155,7 +155,10 @@ impl Share {
 
     pub fn answer(&self, replica: &mut Replica, peer: StoreId, number: u64, question: Question) {
         let is_a_source = match self.role {
-            Role::Holder if self.is_succeeding() => planted!(unsound_successor_is_a_source),
+            // A disk with doubts serves no slice before it has all, and the asker's may be in the same state.
+            Role::Holder if self.is_succeeding() => {
+                self.has_copied_all(replica.doubts) || planted!(unsound_successor_is_a_source)
+            }
             Role::Holder => self.catch_up.stage >= Stage::Announcing,
             Role::Former | Role::Successor => true,
         };
@@ -204,7 +207,7 @@ impl Share {
             }
             return;
         }
-        self.catch_up.obstacle = self.obstacle(replica.doubts, sender);
+        self.catch_up.obstacle = self.obstacle(replica, sender);
         self.catch_up.would_stand_in_for.take_if(|_| !word.is_whole);
         if self.catch_up.obstacle.is_some() {
             return;

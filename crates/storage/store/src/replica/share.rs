@@ -116,9 +116,7 @@ impl Replica {
 
     pub(super) fn doubt(&mut self, doubts: Doubts) {
         self.doubts.add(doubts);
-        if self.is_on_trial() {
-            self.trial.start.doubts.add(doubts);
-        }
+        self.doubt_start(doubts);
         self.save_standing();
         self.for_each_share(|share, replica| {
             share.heed(replica.doubts);
@@ -140,12 +138,13 @@ impl Replica {
             && self.holders().all(|it| it.has_copied_all(self.doubts))
         {
             self.doubts = Doubts::default();
-            self.trial.start.is_on_trial = false;
+            self.trials.forget_shared_losses();
+            self.trials.current.start.is_on_trial = false;
             self.save_standing();
             self.for_each_share(Share::advance);
         }
         if is_informed && self.holders().all(|share| share.catch_up.stage >= Stage::Syncing) {
-            self.trial.start.is_on_trial = false;
+            self.trials.current.start.is_on_trial = false;
         }
     }
 }

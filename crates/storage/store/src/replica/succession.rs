@@ -150,6 +150,10 @@ impl Share {
         !self.can_do_without_former(is_former_covered, |seat| serving_peers[seat])
     }
 
+    pub fn has_serving_peer(&self) -> bool {
+        self.peers().any(|(seat, _)| self.succession.serving_peers[seat])
+    }
+
     /// It takes proof. A peer that has not answered may have the only other copy of something.
     fn can_do_without_former(&self, is_covered: bool, serves: impl Fn(Seat) -> bool) -> bool {
         is_covered

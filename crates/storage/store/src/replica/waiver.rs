@@ -1,7 +1,8 @@
 //! The operator's override, which lets a catch-up end without some of its sources.
 //!
 //! **It gives up only what it names:** either some stores, or else what bad disks have forgotten. In return the
-//! catch-up also copies from the other party to a handover, which it could otherwise do without.
+//! catch-up also copies from the other party to a handover, which it could otherwise do without. **A store is given
+//! up only until it speaks again.**
 
 use std::collections::BTreeSet;
 
@@ -35,6 +36,17 @@ impl Replica {
             }
         });
         self.review_doubts();
+    }
+
+    /// For a store that has just spoken. Each catch-up that was doing without it starts again.
+    pub(super) fn take_back(&mut self, store: StoreId) {
+        if std::mem::take(&mut self.attendance.of(self.now, store).is_given_up) {
+            self.for_each_share(|share, replica| {
+                if share.catch_up.waiver.without.remove(&store) {
+                    share.boot(replica);
+                }
+            });
+        }
     }
 }
 

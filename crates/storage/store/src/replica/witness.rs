@@ -5,6 +5,7 @@
 //!
 //! Any one of them may be the only one that knows. So a boot beside a peer that is not whole waits for all, but for
 //! those that their own peers have written off. In a cold start that costs nothing, since those peers wait too.
+//! But only the disks on trial say who is written off. So if one of them is known to be bad, and no peer serves, it waits for all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,12 +35,18 @@ impl Replica {
         }
     }
 
-    /// `counts` are by store.
-    pub(super) fn hear_counts(&mut self, sender: StoreId, counts: Vec<Progress>) {
+    /// `counts` are by store, and the `earlier` ones of runs that have ended.
+    pub(super) fn hear_counts(
+        &mut self,
+        sender: StoreId,
+        counts: Vec<Progress>,
+        earlier: Vec<(StoreId, Progress)>,
+    ) {
         if planted!(witness_ignored) && !self.is_partner(sender) {
             return;
         }
         self.learn_progress((0..self.map.stores.len() as u16).map(StoreId).zip(counts));
+        self.learn_progress(earlier);
         if self.map.stores.len() > COPIES {
             self.counts.save_soon(self.now);
         }
@@ -47,7 +54,7 @@ impl Replica {
 
     /// See [`Config::hearing`](crate::Config::hearing).
     pub(super) fn is_hearing_nodes(&self) -> bool {
-        self.now - self.trial.began < self.config.hearing
+        self.now - self.trials.began < self.config.hearing
     }
 
     /// A store that may yet show this disk to be old. `at_work` is the share that asks.
@@ -55,10 +62,16 @@ impl Replica {
         if self.doubts.has_lost_data || planted!(witness_not_awaited) {
             return None;
         }
+        let has_lost_data = |(_, peer)| {
+            self.attendance
+                .get(peer)
+                .is_some_and(|it| it.start.is_on_trial && it.start.doubts.has_lost_data)
+        };
+        let needs_all = at_work.peers().any(has_lost_data) && !at_work.has_serving_peer();
         self.counts.witnesses.iter().copied().find(|&witness| {
             !self.has_word_of(witness)
                 && !self.attendance.get(witness).is_some_and(|it| it.is_given_up)
-                && self.is_needed_by_its_peers(witness, at_work)
+                && (needs_all || self.is_needed_by_its_peers(witness, at_work))
         })
     }
 
@@ -66,7 +79,7 @@ impl Replica {
     fn has_word_of(&self, witness: StoreId) -> bool {
         self.attendance.has_heard(witness)
             || self.attendance.reports().any(|(came, report)| {
-                let since_start = *came - self.trial.began;
+                let since_start = *came - self.trials.began;
                 report.silences.iter().any(|&(of, silence)| of == witness && silence < since_start)
             })
     }

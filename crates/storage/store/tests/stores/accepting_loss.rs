@@ -3,7 +3,7 @@
 use tidepool_base::switches::Planted;
 use tidepool_store::Party;
 
-use crate::cluster::{A, B, C, Cluster};
+use crate::cluster::{A, B, C, Cluster, append, image};
 use crate::handovers::{D, expect_all, hand_over, save_on_a_and_b, try_to_read, with_a_successor};
 use crate::witnesses::{WITNESSES, is_noticed, lose_two_disks};
 
@@ -75,4 +75,28 @@ fn giving_up_a_store_accepts_no_bad_disks_elsewhere() {
         tell_all(&mut cluster, &[]);
         cluster.run_until(|it| [A, B, C].into_iter().all(|store| it.status(store).is_ready()));
     }
+}
+
+#[test]
+fn a_store_that_was_given_up_and_is_back_is_copied_from() {
+    let mut cluster = Cluster::new();
+    cluster.save(1, image(0, 1, "old"));
+    let old = cluster.snapshot(B);
+    cluster.save(1, image(0, 2, "saved"));
+    cluster.save(1, append(0, "saved"));
+    cluster.run(100);
+    cluster.crash(C);
+    cluster.boot_empty(A);
+    cluster.boot_from(B, old);
+    cluster.start(1, image(1, 1, "tells B that it is old"));
+    cluster.run(1000);
+    cluster.nodes.clear();
+    tell_all(&mut cluster, &[C]);
+    assert_eq!(try_to_read(&mut cluster), None);
+    cluster.boot(C);
+    cluster.run(1000);
+    tell_all(&mut cluster, &[]);
+    cluster.await_ready();
+    cluster.crash(C);
+    assert_eq!(try_to_read(&mut cluster).as_deref(), Some("saved"));
 }

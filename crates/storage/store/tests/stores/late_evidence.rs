@@ -181,3 +181,77 @@ fn an_empty_disk_that_first_hears_an_old_map_is_still_a_bad_one() {
     let _bug = Planted::new("old_map_clears_doubts");
     assert_eq!(read().as_deref(), Some("old"));
 }
+
+/// D is healed away, C dies, B's disk is copied, and D is back while A and B write. Then all lose power, and B's
+/// disk is put back. D has not started yet.
+fn with_a_witness_that_was_away(disk_of_a: Disk, restarts_first: bool, seed: u64) -> Cluster {
+    let mut cluster = Cluster::with(4, seed);
+    cluster.crash(D);
+    cluster.await_balance();
+    cluster.leader = None;
+    cluster.crash(C);
+    cluster.run(500);
+    let [old_a, old_b] = [A, B].map(|store| cluster.snapshot(store));
+    if restarts_first {
+        [A, B].into_iter().for_each(|store| cluster.boot(store));
+        [A, B].into_iter().for_each(|store| cluster.accept_loss(store, &[C]));
+    }
+    cluster.boot(D);
+    cluster.run(1000);
+    cluster.save(1, image(0, 1, "on two"));
+    cluster.run(300);
+    cluster.nodes.clear();
+    cluster.stores().into_iter().for_each(|store| cluster.crash(store));
+    cluster.run(10);
+    match disk_of_a {
+        Disk::Whole => cluster.boot(A),
+        Disk::Old => cluster.boot_from(A, old_a),
+        Disk::Empty => cluster.boot_empty(A),
+    }
+    cluster.boot_from(B, old_b);
+    cluster.boot(C);
+    cluster.run(2000);
+    cluster
+}
+
+#[test]
+fn a_cold_start_beside_a_lost_disk_waits_for_a_witness_that_was_away() {
+    let mut cluster = with_a_witness_that_was_away(Disk::Empty, false, 0);
+    assert_eq!(try_to_read(&mut cluster), None);
+    assert_eq!(cluster.status(B).pages.condition, Condition::WaitingFor(StoreId(3)));
+    cluster.boot(D);
+    cluster.run_until(|it| is_bereft(it, A) && is_bereft(it, B));
+}
+
+#[test]
+fn a_late_witness_stops_two_bad_disks_whoever_has_restarted_and_whomever_it_hears_first() {
+    let restarts: [&[Party]; 5] = [&[], &[A], &[B], &[B, A, B], &[A, B, C, A, B]];
+    for (seed, restarted) in (0..20).zip(restarts.into_iter().cycle()) {
+        for disk in [Disk::Whole, Disk::Old, Disk::Empty] {
+            let mut cluster = with_a_witness_that_was_away(disk, seed % 2 == 1, seed);
+            [A, B, C].into_iter().for_each(|store| cluster.accept_loss(store, &[D]));
+            cluster.run(1000);
+            for &store in restarted {
+                cluster.boot(store);
+                cluster.run(1000);
+            }
+            cluster.save(2, image(2, 1, "meanwhile"));
+            cluster.cut(D, &[A, B]);
+            for _ in 0..2 {
+                cluster.boot(D);
+                cluster.run(1000);
+            }
+            cluster.heal();
+            cluster.run(2000);
+            let stops = [A, B].map(|store| is_bereft(&mut cluster, store));
+            assert_eq!(stops, [!matches!(disk, Disk::Whole); 2], "seed {seed}, {disk:?}");
+
+            // A loss that was accepted is not held against them again.
+            [A, B].into_iter().for_each(|store| cluster.accept_loss(store, &[]));
+            cluster.await_ready();
+            cluster.stores().into_iter().for_each(|store| cluster.boot(store));
+            cluster.run(1000);
+            cluster.await_ready();
+        }
+    }
+}
