@@ -94,8 +94,11 @@ pub enum Condition {
 impl LaneStatus {
     /// `slice` may be a half of one that it knows.
     pub fn serves(&self, slice: Slice) -> bool {
-        let answers = !matches!(self.condition, Condition::DiskFull | Condition::Stalled);
-        answers && self.serving.contains(&(slice % self.slice_count.max(1)))
+        self.can_write() && self.serving.contains(&(slice % self.slice_count.max(1)))
+    }
+
+    fn can_write(&self) -> bool {
+        !matches!(self.condition, Condition::DiskFull | Condition::Stalled)
     }
 
     pub fn is_full(&self) -> bool {
@@ -113,6 +116,10 @@ impl Status {
 
     pub fn is_full(&self) -> bool {
         self.logs.is_full() || self.pages.is_full()
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.logs.can_write() && self.pages.can_write()
     }
 
     pub fn is_bereft(&self) -> bool {

@@ -13,12 +13,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::StoreId;
-use tidepool_store_client::map::{Placement, StoreState};
+use tidepool_store_client::map::{Placement, StoreState, Version};
 use tidepool_store_client::{Lane, Slice, StoreMap};
 
 pub use self::founding::first_map;
 pub use self::roster::{Refusal, enlist, remove};
 use crate::peer::{Report, Word};
+
+/// Stores often come or return together, and a move for the first would be in the way of the others.
+const CALM: Duration = Duration::from_secs(2);
 
 /// What one lane of one store knows of the same lane of all.
 pub struct Survey {
@@ -48,6 +51,15 @@ impl Survey {
 
     fn is_well(&self, store: StoreId) -> bool {
         self.report(store).is_some_and(|report| !report.has_doubts)
+    }
+
+    fn is_calm(&self, store: StoreId) -> bool {
+        self.is_well(store) && self.stores.get(&store).and_then(|it| it.presence) >= Some(CALM)
+    }
+
+    /// A store for whose sake no seat is moved for balance yet.
+    fn unsettled(&self, map: &StoreMap) -> Option<StoreId> {
+        map.members().map(|(store, _)| store).find(|it| !self.is_calm(*it) && !self.is_dead(*it))
     }
 
     /// Whether it is new or starting, so that its next report may say that it is well.
@@ -93,6 +105,22 @@ pub fn next_map(committed: &Arc<StoreMap>, surveys: &[Survey; 2]) -> Option<Stor
         }
     }
     (map.stores != committed.stores || map.slices != committed.slices).then_some(map)
+}
+
+/// The map's version, if the planner has nothing left to do with it, and puts nothing off.
+pub fn settled_version(committed: &Arc<StoreMap>, surveys: &[Survey; 2]) -> Option<Version> {
+    let is_settled = |(lane, survey): (Lane, &Survey)| {
+        let is_served = |(slice, placement): (Slice, &Placement)| {
+            let serves = |store| survey.word(store, slice, placement).is_some_and(|it| it.serves);
+            placement.handover.is_none()
+                && placement.holders().all(|it| serves(it) || survey.is_dead(it))
+        };
+        survey.map.version == committed.version
+            && survey.unsettled(committed).is_none()
+            && committed.placements(lane).iter().enumerate().all(is_served)
+    };
+    (Lane::ALL.into_iter().zip(surveys).all(is_settled) && next_map(committed, surveys).is_none())
+        .then_some(committed.version)
 }
 
 fn draft_after(map: &StoreMap) -> StoreMap {

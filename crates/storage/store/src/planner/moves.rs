@@ -1,7 +1,6 @@
 //! Which seats of one lane change hands, and when each handover takes its next step.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use tidepool_base::{StoreId, mark, planted};
 use tidepool_store_client::map::{Cause, Handover, Placement, StoreState, Tenure};
@@ -9,9 +8,6 @@ use tidepool_store_client::{COPIES, Lane, Seat, Slice, StoreMap};
 
 use super::{Survey, neighbours, trios};
 use crate::peer::Word;
-
-/// Stores often come or return together, and a move for the first would be in the way of the others.
-const CALM: Duration = Duration::from_secs(2);
 
 /// Three stores need no more than one, since each holds everything.
 pub(super) fn least_slices(lane: Lane, stores: usize) -> usize {
@@ -38,7 +34,7 @@ pub(super) fn plan(map: &mut StoreMap, lane: Lane, survey: &Survey) {
     map.slices[lane as usize] = draft.slices;
 }
 
-/// Whether other stores could take all the seats of one that is leaving.
+/// Whether other stores could take all the seats of one that is leaving. If it is well, copies that are in three zones must stay so.
 pub(super) fn has_room_without(
     map: &StoreMap,
     lane: Lane,
@@ -46,9 +42,16 @@ pub(super) fn has_room_without(
     store: StoreId,
 ) -> bool {
     let mut draft = Draft::of(map, lane, survey);
+    let is_in_a_zone = map.store(store).is_some_and(|it| it.zone.is_some());
     map.seats_of(lane, store).all(|(slice, seat)| {
+        let is_spread = |it: &Placement| {
+            future_holders(it).all(|holder| neighbours(map, holder, future_holders(it)) <= 1)
+        };
         draft.set(slice, None);
+        let must_stay_spread =
+            is_in_a_zone && survey.is_well(store) && is_spread(&draft.slices[slice]);
         draft.hand_to_best(slice, seat, Cause::Removal)
+            && (!must_stay_spread || is_spread(&draft.slices[slice]))
     })
 }
 
@@ -133,9 +136,12 @@ impl<'a> Draft<'a> {
                 let are_others_ready = others(placement, seat).all(|store| {
                     can_carry(store) || (!can_carry(former.store) && says(store, &|it| it.serves))
                 });
+                let full = placement.holders().position(|store| self.is_full(store));
                 if has_returned || is_unfit || is_in_the_way {
                     mark!(healing_called_off, has_returned);
                     self.set(slice, None);
+                } else if let Some(full) = full.filter(|_| can_carry(former.store)) {
+                    self.make_way_for(slice, full, cause);
                 } else if let Some(heir) =
                     survey.word(successor, slice, placement).and_then(|it| it.heir)
                     && are_others_ready
@@ -161,10 +167,25 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Finds a successor for a holder that is dead or leaving.
+    /// For a move that waits for the holder of a `full` seat, which can't shed that seat meanwhile.
+    fn make_way_for(&mut self, slice: Slice, full: Seat, cause: Cause) {
+        let waiting = self.slices[slice].clone();
+        self.set(slice, None);
+        if cause != Cause::Balance && !self.hand_to_best(slice, full, cause) {
+            self.set(slice, waiting.handover);
+            self.slices[slice].revision = waiting.revision;
+        }
+    }
+
+    /// Finds a successor for a holder that is dead, has no space to catch up, or is leaving.
     fn vacate(&mut self, slice: Slice) {
         let placement = &self.slices[slice];
         let dead = placement.holders().position(|store| self.survey.is_dead(store));
+        let is_stuck = |store| {
+            self.is_full(store)
+                && self.survey.word(store, slice, placement).is_some_and(|it| !it.serves)
+        };
+        let dead = dead.or_else(|| placement.holders().position(is_stuck));
         let leaving = || placement.holders().position(|store| self.is_leaving(store));
         let wanted =
             dead.map(|it| (it, Cause::Silence)).or_else(|| Some((leaving()?, Cause::Removal)));
@@ -192,17 +213,12 @@ impl<'a> Draft<'a> {
 
     /// Parts copies that share a zone, and evens out the stores' seats.
     fn balance(&mut self) {
-        let is_calm = |store| {
-            let presence = self.survey.stores.get(&store).and_then(|sighting| sighting.presence);
-            self.survey.is_well(store) && presence >= Some(CALM)
-        };
+        let is_calm = |store| self.survey.is_calm(store);
         let members = || self.map.members().map(|(store, _)| store);
         let is_healing = |it: &Placement| {
             matches!(it.handover, Some(Handover::Copying { cause: Cause::Silence, .. }))
         };
-        if self.slices.iter().any(is_healing)
-            || !members().all(|store| is_calm(store) || self.survey.is_dead(store))
-        {
+        if self.slices.iter().any(is_healing) || self.survey.unsettled(self.map).is_some() {
             return;
         }
         match trios(self.map).filter(|_| members().all(|it| is_calm(it) && !self.is_scarce(it))) {
@@ -219,7 +235,9 @@ impl<'a> Draft<'a> {
             ((crowding, seats) > (crowding_there, seats_there + 1))
                 .then(|| (crowding - crowding_there, seats, Reverse(seats_there), seat, successor))
         };
-        let seats = (0..self.slices[slice].seats.len()).filter(|_| self.is_at_rest(slice));
+        let can_end =
+            self.is_at_rest(slice) && !self.slices[slice].holders().any(|it| self.is_full(it));
+        let seats = (0..self.slices[slice].seats.len()).filter(|_| can_end);
         if let Some((.., seat, successor)) = seats.filter_map(gain_in).max() {
             self.set(slice, Some(Handover::Copying { seat, successor, cause: Cause::Balance }));
         }

@@ -70,7 +70,11 @@ pub fn remove(map: &StoreMap, store: StoreId, surveys: &[Survey; 2]) -> Result<S
     let is_well = |store| surveys.iter().all(|survey| survey.is_well(store));
     let staying = || next.members().filter(|(_, it)| it.state == StoreState::Member);
     let well = staying().filter(|(other, _)| is_well(*other)).count();
-    let zones = BTreeSet::from_iter(staying().map(|(other, it)| it.zone.as_ref().ok_or(other)));
+    let zones_of = |counts: &dyn Fn(StoreId) -> bool| {
+        let counted = staying().filter(|(other, _)| counts(*other));
+        BTreeSet::from_iter(counted.map(|(other, it)| it.zone.as_ref().ok_or(other)))
+    };
+    let (zones, working_zones) = (zones_of(&|_| true), zones_of(&is_well));
     let awaited = staying().find(|(other, _)| surveys.iter().any(|it| it.is_awaited(*other)));
     let or_wait = |refusal| awaited.map_or(refusal, |(other, _)| Refusal::NotHeardOfYet(other));
     if well < COPIES {
@@ -78,11 +82,12 @@ pub fn remove(map: &StoreMap, store: StoreId, surveys: &[Survey; 2]) -> Result<S
             true => Refusal::TooFew(well),
             false => or_wait(Refusal::TooFew(well)),
         });
-    } else if let Some(zone) = entry.zone.as_ref().filter(|zone| !zones.contains(&Ok(zone)))
-        && zones.len() == COPIES - 1
+    } else if let Some(zone) = entry.zone.as_ref().filter(|zone| !working_zones.contains(&Ok(zone)))
+        && working_zones.len() < COPIES
+        && zones.iter().filter(|it| **it != Ok(zone)).count() >= COPIES - 1
         && is_well(store)
     {
-        return Err(Refusal::LastOfZone(zone.clone()));
+        return Err(or_wait(Refusal::LastOfZone(zone.clone())));
     }
     let mut lanes = Lane::ALL.into_iter().zip(surveys);
     match lanes.find(|(lane, survey)| !moves::has_room_without(&next, *lane, survey, store)) {

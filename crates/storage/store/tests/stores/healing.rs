@@ -271,3 +271,82 @@ fn pages_that_were_spread_one_by_one_heal_and_are_not_listed_again_and_again() {
     cluster.crash(B);
     audit(&mut cluster);
 }
+
+/// As if another program took whatever the store frees.
+fn run_with_a_full_disk(cluster: &mut Cluster, full: Party, steps: u64) {
+    let disk = cluster.disk(full, Lane::Page);
+    (0..100).for_each(|number| cluster.start(3, image(number, 2, &text(number))));
+    for _ in 0..steps {
+        let mut platter = disk.platter();
+        platter.capacity = Some(platter.used_bytes());
+        drop(platter);
+        cluster.step();
+    }
+}
+
+#[test]
+fn a_move_that_waits_for_a_full_store_makes_way_for_that_stores_own() {
+    let mut cluster = filled(Cluster::new());
+    cluster.add_store(None);
+    cluster.run_until(|it| it.map.placements(Lane::Page).iter().any(|it| it.handover.is_some()));
+    cluster.leader = None;
+    run_with_a_full_disk(&mut cluster, B, 700);
+    cluster.remove_store(B).unwrap();
+    run_with_a_full_disk(&mut cluster, B, 4000);
+    assert!(!cluster.members().contains(&B), "{}", cluster.describe());
+    audit(&mut cluster);
+}
+
+#[test]
+fn a_store_is_removed_beside_a_full_one() {
+    let mut cluster = filled(Cluster::with(5, 0));
+    cluster.leader = None;
+    run_with_a_full_disk(&mut cluster, B, 700);
+    cluster.remove_store(C).unwrap();
+    run_with_a_full_disk(&mut cluster, B, 6000);
+    assert!(!cluster.members().contains(&C), "{}", cluster.describe());
+    audit(&mut cluster);
+}
+
+#[test]
+fn a_store_that_is_too_small_to_catch_up_loses_its_seats() {
+    for capacity in (280_000..360_000).step_by(10_000) {
+        let mut cluster = filled(Cluster::with(4, 0));
+        cluster.boot_empty(B);
+        cluster.disk(B, Lane::Page).platter().capacity = Some(capacity);
+        cluster.await_balance();
+        let serving = cluster.status(B).pages.serving.len();
+        assert!(cluster.seats_of(Lane::Page, B) <= serving, "{capacity} bytes");
+        cluster.crash(C);
+        audit(&mut cluster);
+    }
+}
+
+#[test]
+fn a_zone_is_not_left_to_a_store_that_is_dead_or_has_no_room() {
+    let mut cluster = filled(Cluster::in_zones(&ZONES.repeat(2), 0));
+    limit_space(&mut cluster, store(5), 150 << 10);
+    assert_eq!(cluster.remove_store(C), Err(Refusal::NoRoom(Lane::Page)));
+    cluster.crash(store(5));
+    cluster.await_balance();
+    assert_eq!(cluster.remove_store(C), Err(Refusal::LastOfZone("c".to_owned())));
+    assert_eq!(cluster.remove_store(A), Ok(()));
+}
+
+#[test]
+fn copies_of_the_disks_start_though_two_successors_need_each_other() {
+    let mut cluster = filled(Cluster::with(4, 0));
+    cluster.cut(B, &[C, store(3)]);
+    cluster.cut(C, &[store(3)]);
+    cluster.remove_store(B).unwrap();
+    cluster.run(3000);
+    let is_seated = |it: &&Placement| (0..3).any(|seat| it.former_in(seat).is_some());
+    assert!(cluster.map.placements(Lane::Page).iter().filter(is_seated).count() > 1);
+    for store in cluster.stores() {
+        Lane::ALL.into_iter().for_each(|lane| cluster.disk(store, lane).platter().birth += 1);
+        cluster.boot(store);
+    }
+    cluster.heal();
+    cluster.await_ready();
+    audit(&mut cluster);
+}
