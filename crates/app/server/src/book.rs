@@ -188,9 +188,16 @@ impl StoreBook {
         };
         let (mut answers, mut asked, mut asking) =
             (Answers::new(), BTreeSet::new(), FuturesUnordered::new());
+        let mut fallbacks = BTreeSet::new();
         loop {
+            if answers.values().any(Result::is_err) {
+                let has_failed =
+                    |address: &String| answers.get(address).is_some_and(Result::is_err);
+                fallbacks.extend(self.routes.lock().fallbacks(&self.map(), has_failed));
+            }
             let mut wanted =
                 Vec::from_iter(self.addresses.all().into_values().chain(self.strangers()));
+            wanted.extend(fallbacks.iter().cloned());
             if is_enough(&answers)
                 || answers.len() == most
                 || wanted.iter().all(|it| answers.contains_key(it))
@@ -203,7 +210,17 @@ impl StoreBook {
                     asking.push(ask(address));
                 }
             }
-            answers.extend(asking.next().await);
+            answers.extend(asking.next().await.map(|(address, answer)| match answer {
+                Ok(it)
+                    if fallbacks.contains(&address) && !self.routes.lock().accept_fallback(&it) =>
+                {
+                    (
+                        address.clone(),
+                        Err(ServerError::Refused(format!("{address} has other peers"))),
+                    )
+                }
+                answer => (address, answer),
+            }));
             self.hear(&answers, most);
         }
     }

@@ -3,6 +3,7 @@
 //! The map has each store's own address. But a process may have its own way to a store, by another name or a
 //! proxy, so an address in its `--stores` comes first. And a cluster on copies of another's disks has that one's
 //! map. So a store tells where it really has its peers, and whoever lists it goes there too.
+//! If no one answers at such an address, the map's is taken once the store there has shown that it is not an original's.
 
 use std::collections::BTreeMap;
 
@@ -50,11 +51,42 @@ impl Routes {
         is_news
     }
 
-    /// The addresses to call that are not in the map, and where no store has answered yet.
+    /// The map's addresses for the members that are called elsewhere on a guess, where the call `has_failed`.
+    pub fn fallbacks(&self, map: &StoreMap, has_failed: impl Fn(&String) -> bool) -> Vec<String> {
+        let fallback = |(store, called): (StoreId, String)| {
+            let in_map = &map.store(store)?.address;
+            let is_wrong =
+                called != *in_map && has_failed(&called) && !self.is_proved(&called, map);
+            (is_wrong && !in_map.is_empty() && self.listed_stores().next().is_some())
+                .then(|| in_map.clone())
+        };
+        self.addresses(map).into_iter().filter_map(fallback).collect()
+    }
+
+    /// Says whether the store at a fallback has the listed stores for its peers. If so, it has left any other place.
+    pub fn accept_fallback(&mut self, status: &StoreStatus) -> bool {
+        let is_its_peer = |it: &Found| {
+            status.map.store(it.store).is_some_and(|entry| entry.address == it.own_address)
+        };
+        let is_ours = self.listed_stores().any(is_its_peer);
+        if is_ours {
+            self.found
+                .retain(|_, it| Some(it.store) != status.id || it.own_address == status.address);
+        }
+        is_ours
+    }
+
+    /// Whether the store that has answered there is the one at the map's address.
+    fn is_proved(&self, address: &String, map: &StoreMap) -> bool {
+        let is_in_place =
+            |it: &Found| map.store(it.store).is_none_or(|entry| entry.address == it.own_address);
+        self.found.get(address).is_some_and(is_in_place)
+    }
+
+    /// The addresses to call that are not in the map, nor known to lead to one that is.
     pub fn strangers(&self, map: &StoreMap) -> Vec<String> {
         let is_stranger = |address: &&String| {
-            !self.found.contains_key(*address)
-                && map.stores.iter().all(|it| it.address != **address)
+            !self.is_proved(address, map) && map.stores.iter().all(|it| it.address != **address)
         };
         self.listed
             .iter()
@@ -77,6 +109,9 @@ impl Routes {
             && (0..).zip(&known).all(|(position, store)| store.is_none_or(|it| it.0 == position));
         let address_of = |(store, own): (StoreId, &String)| {
             let position = known.iter().position(|it| *it == Some(store));
+            if position.is_none() && self.found.get(own).is_some_and(|it| it.store == store) {
+                return Some((store, own.clone()));
+            }
             let position = position.or(is_in_order.then_some(store.0.into()));
             let address = position.and_then(|position| listed.get(position));
             let advice = advised.get(own).filter(|it| store_at(it).is_none_or(|it| it == store));
@@ -104,7 +139,11 @@ impl Routes {
 
     /// The detours of the listed stores.
     fn advised(&self) -> BTreeMap<&String, &String> {
-        self.listed.iter().filter_map(|it| self.found.get(it)).flat_map(|it| &it.detours).collect()
+        self.listed_stores().flat_map(|it| &it.detours).collect()
+    }
+
+    fn listed_stores(&self) -> impl Iterator<Item = &Found> {
+        self.listed.iter().filter_map(|it| self.found.get(it))
     }
 }
 

@@ -99,3 +99,20 @@ fn a_value_that_its_file_has_spoiled_names_no_other_place() {
     );
     succeed(&mut backup("a ledger"));
 }
+
+#[test]
+fn a_store_is_found_at_its_new_address_by_those_who_list_the_old_one() {
+    let cluster = start("--nodes 1 --threads 1");
+    let (mut store, old) = (cluster.process("store2"), cluster.process("store2").listen);
+    let new = format!("127.0.0.1:{}", cluster.port(50));
+    store.argv.iter_mut().for_each(|argument| *argument = argument.replace(&old, &new));
+    cluster.terminate("store2");
+    let _running = Background::start(cluster.command(TIDEPOOL).args(&store.argv[1..]));
+    eventually("its peers have found it", || store.is_ready());
+    eventually("and so have all others", || crate::healing::status(&cluster)["spare_stores"] == 1);
+    cluster.terminate("store0");
+    eventually("it makes a quorum", || {
+        let client = cluster.config(0).connect(NoTls);
+        client.and_then(|mut it| it.batch_execute("CREATE TABLE IF NOT EXISTS t ()")).is_ok()
+    });
+}
