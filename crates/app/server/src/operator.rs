@@ -69,6 +69,8 @@ pub(crate) enum Task {
     PassOn(Member, Order),
     /// `Vec<HoldReport>`
     Holds,
+    /// `Vec<String>`
+    CheckTable { database: ObjectId, table: ObjectId },
 }
 
 /// A [`Task`] that no member may miss.
@@ -370,6 +372,15 @@ impl Operator {
         sql: String,
     ) -> Result<Vec<String>, ServerError> {
         self.ask_next(Task::Query(database, sql), Duration::MAX).await
+    }
+
+    /// Compares a table with its indexes, and describes the faults.
+    pub async fn check_table(
+        &self,
+        database: ObjectId,
+        table: ObjectId,
+    ) -> Result<Vec<String>, ServerError> {
+        self.ask_next(Task::CheckTable { database, table }, Duration::MAX).await
     }
 
     /// With the names of their owners.

@@ -11,6 +11,15 @@ use tidepool_types::{Context, Result, Value};
 use crate::Worker;
 use crate::server::random_bytes;
 
+/// What a database sets for its applications must not bind an operator's tool.
+const SETTINGS: [(&str, &str); 5] = [
+    ("statement_timeout", "0"),
+    ("transaction_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("default_transaction_isolation", "read committed"),
+    ("role", "none"),
+];
+
 impl Worker {
     /// `None` unless the role may log in with a password alone, and may watch what all others do.
     pub async fn verifier_of(&self, user: &str) -> Result<Option<Verifier>> {
@@ -31,21 +40,27 @@ impl Worker {
     /// are not null.
     #[inline(never)]
     pub fn query<'a>(&'a self, database: ObjectId, sql: &'a str) -> Pending<'a, Vec<String>> {
-        Box::pin(self.run_query(database, sql))
+        // With an empty search path, no role's function can stand in for one of the system's.
+        Box::pin(self.run_query(database, sql, &[("search_path", "")]))
     }
 
-    async fn run_query(&self, database: ObjectId, sql: &str) -> Result<Vec<String>> {
+    /// The functions in the table's indexes get the database's search path, as in a client's session.
+    #[inline(never)]
+    pub fn check_table(&self, database: ObjectId, table: ObjectId) -> Pending<'_, Vec<String>> {
+        let sql = format!("SELECT pg_catalog.tidepool_check_table({}::pg_catalog.oid)", table.0);
+        Box::pin(async move { self.run_query(database, &sql, &[]).await })
+    }
+
+    async fn run_query(
+        &self,
+        database: ObjectId,
+        sql: &str,
+        settings: &[(&str, &str)],
+    ) -> Result<Vec<String>> {
         let texts = Rc::<Texts>::default();
-        // With an empty search path, no role's function can stand in for one of the system's.
-        // The others undo what ALTER DATABASE may have set for applications.
-        let settings = [
-            ("search_path", ""),
-            ("role", "none"),
-            ("statement_timeout", "0"),
-            ("lock_timeout", "0"),
-            ("transaction_timeout", "0"),
-        ]
-        .map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let settings = SETTINGS.iter().chain(settings);
+        let settings =
+            Vec::from_iter(settings.map(|&(name, value)| (name.to_owned(), value.to_owned())));
         let identity = Identity { database, ..first_role(random_bytes()) };
         let mut session =
             Session::start(&self.sessions, texts.clone(), identity, &settings).await?;

@@ -96,6 +96,9 @@ pub(super) async fn perform(
         Task::Query(database, sql) => {
             reply(link, worker.query(database, &sql).await.map_err(Into::into)).await
         }
+        Task::CheckTable { database, table } => {
+            reply(link, worker.check_table(database, table).await.map_err(Into::into)).await
+        }
         Task::EndStaleSessions => {
             let ending =
                 async { super::standby::end_stale_sessions(&tasks.process, tasks.begin()?).await };

@@ -1,7 +1,9 @@
 //! What `tidepool check` looks at.
 
-use tidepool_testbed::postgres::NoTls;
-use tidepool_testbed::{rows, succeed};
+use std::process::Stdio;
+
+use tidepool_testbed::postgres::{Client, NoTls};
+use tidepool_testbed::{eventually, rows, succeed};
 
 use crate::start;
 
@@ -24,4 +26,47 @@ fn a_wrong_index_is_found_in_any_database_and_on_a_materialized_view() {
         assert_eq!(report.status.code(), Some(1), "{kind} in {database}: {report:?}");
         rows(client, &format!("DROP {kind} t"));
     }
+}
+
+#[test]
+fn a_database_lends_the_check_its_search_path_and_none_of_its_limits() {
+    let cluster = start("--nodes 1 --threads 1");
+    rows(
+        &mut cluster.connect(0),
+        "CREATE SCHEMA bank; SET search_path = bank;
+         CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * n';
+         CREATE FUNCTION f(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice(n); END';
+         CREATE TABLE t AS SELECT n FROM generate_series(1, 20000) n; CREATE INDEX ON t (f(n));
+         ALTER DATABASE tidepool SET search_path = bank;
+         ALTER DATABASE tidepool SET default_transaction_isolation = serializable;
+         ALTER DATABASE tidepool SET transaction_timeout = 1",
+    );
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
+fn neither_a_node_that_fails_nor_a_table_that_is_dropped_is_a_finding() {
+    let cluster = start("--nodes 3 --threads 1");
+    let mut client = cluster.connect(0);
+    rows(&mut client, "CREATE TABLE t (n int PRIMARY KEY)");
+    rows(&mut client, "BEGIN; DROP TABLE t; PREPARE TRANSACTION 'drop'");
+    let await_checker = |client: &mut Client| {
+        let mut nodes = Vec::new();
+        eventually("the check waits for the table", || {
+            nodes = rows(
+                client,
+                "SELECT left(node, 5) FROM tidepool_activity WHERE query ~ 'check_[t]able'",
+            );
+            !nodes.is_empty()
+        });
+        nodes.remove(0)
+    };
+    let check = cluster.tidepool(&["check"]).stdout(Stdio::piped()).spawn().unwrap();
+    let node = await_checker(&mut client);
+    client = cluster.connect((node == "node0").into());
+    cluster.kill(&node);
+    await_checker(&mut client);
+    rows(&mut client, "COMMIT PREPARED 'drop'");
+    let report = check.wait_with_output().unwrap();
+    assert!(report.status.success(), "{report:?}");
 }

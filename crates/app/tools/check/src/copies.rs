@@ -12,11 +12,13 @@ use tidepool_store_client::protocol::{
     self, Call, MapNews, Outcome, PageCopy, Reply, Request, Response, Ticket,
 };
 use tidepool_store_client::{Lane, StoreMap};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Findings;
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A store abstains while it syncs the first slices that it has taken over.
+const LONGEST_ABSTENTION: Duration = Duration::from_secs(2);
 
 pub(crate) trait Copies {
     fn quorum(&self) -> usize;
@@ -98,7 +100,7 @@ impl Copies for Stores<'_> {
             }))
             .await;
 
-            let mut copies = vec![Vec::new(); pages.len()];
+            let (mut copies, mut failures) = (vec![Vec::new(); pages.len()], Vec::new());
             for (store, answer) in answers {
                 match answer {
                     Ok(Answer::Copies(responses)) => {
@@ -112,10 +114,14 @@ impl Copies for Stores<'_> {
                     }
                     Ok(Answer::NewerMap(newer)) if newer.succeeds(&self.map) => self.map = newer,
                     Ok(Answer::NewerMap(_)) => {}
-                    Err(why) => {
-                        findings.problems.push(format!("store {store} {why}"));
-                        self.links.retain(|(other, _)| *other != store);
-                    }
+                    Err(why) => failures.push((store, why)),
+                }
+            }
+            for (store, why) in failures {
+                self.links.retain(|(other, _)| *other != store);
+                match self.map.seats_of(Lane::Page, store).next() {
+                    Some(_) => findings.problems.push(format!("store {store} {why}")),
+                    None => _ = self.called.remove(&store),
                 }
             }
             if self.map.version == map.version {
@@ -134,14 +140,48 @@ async fn call(
     requests: Vec<(Ticket, Request)>,
 ) -> Result<Answer, String> {
     let call = Call { number, map: MapNews::of(map, map.version), requests, ..Call::default() };
-    link.sender.send(&protocol::encode(&call, 0));
-    link.receiver.receive().await.map_err(|error| format!("does not answer: {error}"))?;
-    match protocol::decode(link.receiver.next_frame().expect("a frame has arrived")) {
-        Ok(Reply { outcome: Outcome::Served { responses, .. }, map, .. }) => {
-            Ok(map.whole.map_or(Answer::Copies(responses), Answer::NewerMap))
+    let began = Instant::now();
+    loop {
+        link.sender.send(&protocol::encode(&call, 0));
+        link.receiver.receive().await.map_err(|error| format!("does not answer: {error}"))?;
+        let frame = link.receiver.next_frame().expect("a frame has arrived");
+        let Reply { outcome, map, .. } =
+            protocol::decode(frame).map_err(|error| format!("cannot be understood: {error}"))?;
+        match (map.whole, outcome) {
+            (Some(newer), _) => return Ok(Answer::NewerMap(newer)),
+            (_, Outcome::Served { responses, .. }) => return Ok(Answer::Copies(responses)),
+            (_, Outcome::Fenced) => return Err("refuses to be read".into()),
+            (_, Outcome::Abstained { reason }) if began.elapsed() > LONGEST_ABSTENTION => {
+                return Err(reason);
+            }
+            (_, Outcome::Abstained { .. }) => sleep(LONGEST_ABSTENTION / 40).await,
         }
-        Ok(Reply { outcome: Outcome::Abstained { reason }, .. }) => Err(reason),
-        Ok(Reply { outcome: Outcome::Fenced, .. }) => Err("refuses to be read".into()),
-        Err(error) => Err(format!("cannot be understood: {error}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_net::{Greeting, Listener, Secret, Service, connect};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_store_that_abstains_for_a_moment_is_asked_again() {
+        let (secret, map) = (Secret::new(&[b'x'; 64]).unwrap(), Arc::<StoreMap>::default());
+        let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
+        let (address, greeting) =
+            (listener.address().to_string(), Greeting::anonymous(Service::Admin));
+        let (link, store) = tokio::join!(connect(&address, &secret, greeting), listener.accept());
+        let (seats, responses) = Default::default();
+        for outcome in [
+            Outcome::Abstained { reason: "is serving".into() },
+            Outcome::Served { slice_count: 1, seats, is_full: false, room: None, responses },
+        ] {
+            let (number, oldest_owed, progress) = Default::default();
+            let reply = Reply { number, oldest_owed, map: MapNews::of(&map, 0), progress, outcome };
+            store.sender.send(&protocol::encode(&reply, 0));
+        }
+        let answer = call(&mut link.unwrap(), 0, &map, Vec::new()).await;
+        assert!(matches!(answer, Ok(Answer::Copies(_))));
     }
 }

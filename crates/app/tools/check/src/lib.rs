@@ -24,6 +24,8 @@ use crate::copies::Stores;
 
 /// Each has links of its own to the stores, and decodes on a thread of its own.
 const READERS: usize = 12;
+/// Between the tries of a query.
+const PAUSES: [Duration; 3] = [Duration::ZERO, Duration::from_millis(300), Duration::from_secs(1)];
 const DATABASES: &str = "SELECT oid::text, datname::text FROM pg_database";
 const TABLES: &str =
     "SELECT oid::text, relname::text FROM pg_class WHERE relkind IN ('r', 'm') AND oid >= 16384";
@@ -61,9 +63,10 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
         }
     };
     let tables = async {
-        for database in operator.query(DATABASES.into()).await?.chunks_exact(2) {
-            let id = database[0].parse().map(ObjectId);
-            let id = id.map_err(|_| ServerError::Refused("a database has no id".into()))?;
+        for database in
+            insist(async || operator.query(DATABASES.into()).await).await?.chunks_exact(2)
+        {
+            let id = parse_id(&database[0])?;
             check_tables(&operator, id, &database[1], &mut of_tables, &progress).await?;
         }
         Ok::<(), ServerError>(())
@@ -85,6 +88,21 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
     Ok(Findings { tables: of_tables.tables, ..findings })
 }
 
+fn parse_id(text: &str) -> Result<ObjectId, ServerError> {
+    text.parse().map(ObjectId).map_err(|_| ServerError::Refused(format!("{text:?} is no id")))
+}
+
+/// A node that fails, or a schema that changes, says nothing about the data. Each try goes to another shard.
+async fn insist<T>(ask: impl AsyncFn() -> Result<T, ServerError>) -> Result<T, ServerError> {
+    for pause in PAUSES {
+        match ask().await {
+            Ok(answer) => return Ok(answer),
+            Err(_) => tokio::time::sleep(pause).await,
+        }
+    }
+    ask().await
+}
+
 async fn check_tables(
     operator: &Operator,
     database: ObjectId,
@@ -93,7 +111,11 @@ async fn check_tables(
     progress: &ProgressBar,
 ) -> Result<(), ServerError> {
     // It may have been dropped since it was listed.
-    let query = async |sql: String| match operator.query_in(database, sql).await {
+    let query = async |sql: &str| match insist(async || {
+        operator.query_in(database, sql.into()).await
+    })
+    .await
+    {
         Err(error) => {
             let listing = format!("{DATABASES} WHERE oid = {}", database.0);
             if operator.query(listing).await?.is_empty() { Ok(Vec::new()) } else { Err(error) }
@@ -104,11 +126,16 @@ async fn check_tables(
         ObjectId::FIRST_DATABASE => String::new(),
         _ => format!("in the database {database_name}, "),
     };
-    for table in query(TABLES.into()).await?.chunks_exact(2) {
-        let (id, name) = (&table[0], &table[1]);
+    for table in query(TABLES).await?.chunks_exact(2) {
+        let (id, name) = (parse_id(&table[0])?, &table[1]);
         progress.set_message(format!("{place}the indexes of {name}"));
-        let sql = format!("SELECT tidepool_check_table(oid) FROM pg_class WHERE oid = {id}");
-        let faults = (query(sql).await)
+        let comparing = insist(async || match operator.check_table(database, id).await {
+            Err(_) if query(&format!("{TABLES} AND oid = {}", id.0)).await?.is_empty() => {
+                Ok(Vec::new())
+            }
+            faults => faults,
+        });
+        let faults = (comparing.await)
             .unwrap_or_else(|error| vec![format!("{name} could not be checked: {error}")]);
         findings.problems.extend(faults.into_iter().map(|fault| format!("{place}{fault}")));
         findings.tables += 1;
