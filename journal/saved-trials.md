@@ -15,5 +15,5 @@
 Blaming every start with a lower count was the first thought. But then one rollback, long after another store's lost disk was mended, would stop a sound cluster.
 A trial whose process never served is dropped for the same reason: a snapshot of that moment may be put back much later.
 
-**What is left.** Two disks that were both put back, beside a witness that they take for dead, are bit for bit a plain power cut. They serve until it is back. The verdict needs the old store to run on that disk still,
+**What is left.** Two disks that were both put back, beside a witness that they take for dead, are bit for bit a plain power cut. They serve until it is back, and the control plane's log may then conflict with its own. The verdict needs the old store to run on that disk still,
 to have a seat, and to have had fewer than 16 cold starts since.

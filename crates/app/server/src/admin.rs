@@ -50,6 +50,8 @@ pub(crate) enum ForStore {
     History,
     /// `Option<Fingerprint>`
     Fingerprint,
+    /// `Option<Option<Version>>`: unless the store leads, `None`, and else the version of the map if no move is to come.
+    SettledVersion,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

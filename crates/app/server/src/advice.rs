@@ -2,6 +2,7 @@
 
 use tidepool_base::StoreId;
 use tidepool_store::{Condition, Lane};
+use tidepool_store_client::map::Placement;
 
 use crate::StoreStatus;
 use crate::margin::Margin;
@@ -9,17 +10,21 @@ use crate::margin::Margin;
 pub(crate) fn about(margin: &Margin) -> Option<String> {
     let Margin { map, stores, voters } = margin;
     let running = || stores.keys().filter_map(|store| margin.status(*store));
+    let is_awaited = |store: StoreId| {
+        running().any(|status| {
+            status.data.conditions().contains(&&Condition::WaitingFor(store))
+                || status.control.as_ref().is_some_and(|it| it.waiting_for.is_some())
+        })
+    };
     let is_needed = |it: &StoreId| {
-        voters.contains(it) || map.all_placements().any(|(.., slice)| slice.role_of(*it).is_some())
+        voters.contains(it)
+            || is_awaited(*it)
+            || map.all_placements().any(|(.., slice)| slice.role_of(*it).is_some())
     };
     let missing = Vec::from_iter(
         stores.keys().copied().filter(|it| margin.status(*it).is_none()).filter(is_needed),
     );
     let is_bereft = running().any(|status| status.data.is_bereft());
-    let waits_for = |store: StoreId, status: &StoreStatus| {
-        status.data.conditions().contains(&&Condition::WaitingFor(store))
-            || status.control.as_ref().is_some_and(|it| it.waiting_for.is_some())
-    };
     let does_without = |store: StoreId, status: &StoreStatus| {
         let is_covered = |lane: Lane| {
             let mut shared =
@@ -29,7 +34,6 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
         };
         !voters.contains(&store) && Lane::ALL.into_iter().all(is_covered)
     };
-    let lost = running().find(|it| Lane::ALL.iter().any(|lane| it.data.lane(*lane).has_lost_data));
     match missing[..] {
         _ if is_bereft => Some(
             "to end the wait, restart those stores on the directories that they last ran with (is \
@@ -38,25 +42,54 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
              drops any that they lack"
                 .to_owned(),
         ),
-        [dead] if running().all(|status| does_without(dead, status)) => Some(format!(
-            "the other two stores hold all that store {dead} acknowledged, so either can restart \
-             without it"
-        )),
-        [dead] if running().any(|status| waits_for(dead, status)) => {
-            let risk = match lost.and_then(|status| status.id) {
-                Some(lost) => format!(
-                    "store {lost} has lost data, so that drops any commits that only these two held"
-                ),
-                None => "that loses nothing if all other stores have the directories that they \
-                         last ran with, which they can't prove"
-                    .to_owned(),
-            };
+        [dead] if !is_awaited(dead) && running().all(|status| does_without(dead, status)) => {
             Some(format!(
-                "to end the wait, start store {dead}. If its disk is gone, start it on an empty \
-                 directory. If it can't be started, run `tidepool accept-loss --without {dead} \
-                 --commits-may-be-lost`: {risk}"
+                "the other two stores hold all that store {dead} acknowledged, so either can restart \
+             without it"
             ))
         }
+        _ if missing.iter().copied().any(is_awaited) => Some(about_a_wait(margin, &missing)),
         _ => None,
     }
+}
+
+fn about_a_wait(margin: &Margin, missing: &[StoreId]) -> String {
+    let numbers = Vec::from_iter(missing.iter().map(StoreId::to_string));
+    let start = match missing {
+        [dead] => format!("start store {dead}. If its disk is gone"),
+        _ => format!("start stores {}. If the disk of one is gone", numbers.join(", ")),
+    };
+    // Of the stores that may hold one slice's newest data.
+    let most_among = |stores: &[StoreId]| {
+        let holding =
+            |it: &Placement| stores.iter().filter(|store| it.may_hold_newest(**store)).count();
+        margin.map.all_placements().map(|(.., placement)| holding(placement)).max().unwrap_or(0)
+    };
+    let has_lost_data = |store: &StoreId| {
+        margin
+            .status(*store)
+            .is_some_and(|it| Lane::ALL.iter().any(|lane| it.data.lane(*lane).has_lost_data))
+    };
+    let mut lost = margin.stores.keys().copied().filter(has_lost_data);
+    let risk = match lost.find(|lost| most_among(&[missing, &[*lost]].concat()) > 1) {
+        _ if most_among(missing) > 1 => {
+            "some of them share a slice, so that drops any commits that only they held".to_owned()
+        }
+        Some(lost) if missing.len() == 1 => {
+            format!(
+                "store {lost} has lost data, so that drops any commits that only these two held"
+            )
+        }
+        Some(lost) => format!(
+            "store {lost} has lost data, so that drops any commits that only it and one of them held"
+        ),
+        None => "that loses nothing if all other stores have the directories that they last ran \
+                 with, which they can't prove"
+            .to_owned(),
+    };
+    format!(
+        "to end the wait, {start}, start it on an empty directory. If it can't be started, run \
+         `tidepool accept-loss --without {} --commits-may-be-lost`: {risk}",
+        numbers.join(",")
+    )
 }

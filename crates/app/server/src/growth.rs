@@ -5,40 +5,53 @@ use std::time::Duration;
 
 use tidepool_base::StoreId;
 use tidepool_store::planner::Refusal;
+use tidepool_store_client::Lane;
 use tidepool_store_client::map::StoreState;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::ForStore;
 use crate::store::{Amended, Amendment};
-use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, operate};
+use crate::{ClusterOptions, ClusterStatus, Reached, ServerError, cluster_status, operate};
 
 /// A store that has just become ready may take this long to count as well at the leader.
 const LONGEST_REPORT_LAG: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const REMINDER: Duration = Duration::from_secs(3);
-/// Longer than the planner waits before it gives a new store its share.
-const QUIET: Duration = Duration::from_secs(3);
 
-/// Returns once all of `--stores` have joined, and nothing moves any more.
-pub async fn add_stores(options: &ClusterOptions) -> Result<(), ServerError> {
-    let mut last_change = (0, Instant::now());
-    wait(options, |cluster| {
+/// Returns once all of `--stores` have joined and hold pages, and nothing more is to move. Says how many stores hold pages.
+pub async fn add_stores(options: &ClusterOptions) -> Result<usize, ServerError> {
+    let (secret, mut count) = (options.admission()?, 0);
+    wait(options, async |cluster| {
         if cluster.map.stores.len() == 1 {
             return Err(ServerError::Refused(Refusal::Alone.to_string()));
-        } else if cluster.map.version != last_change.0 {
-            last_change = (cluster.map.version, Instant::now());
         }
         let is_ready = |address: &String| {
             let mut stores = cluster.stores.values().filter(|store| store.address == *address);
             stores.any(|store| store.status.as_ref().is_ok_and(|it| it.obstacle().is_none()))
         };
-        let missing = options.stores.iter().find(|address| !is_ready(address));
-        let missing = missing.map(|address| format!("waiting for the store at {address} to join"));
-        let settling =
-            (last_change.1.elapsed() < QUIET).then(|| "waiting for the stores to settle".into());
-        Ok(missing.or(cluster.health.healing.as_ref().map(ToString::to_string)).or(settling))
+        if let Some(address) = options.stores.iter().find(|address| !is_ready(address)) {
+            return Ok(Some(format!("waiting for the store at {address} to join")));
+        } else if let Some(healing) = &cluster.health.healing {
+            return Ok(Some(healing.to_string()));
+        }
+        let settled = options.book().ask_leader(&secret, || ForStore::SettledVersion).await;
+        if settled != Some(Some(cluster.map.version)) {
+            return Ok(Some("waiting for the stores to settle".into()));
+        }
+        let has_pages = |store| cluster.map.seats_of(Lane::Page, store).next().is_some();
+        count = cluster.stores.keys().filter(|store| has_pages(**store)).count();
+        let mut listed =
+            cluster.stores.iter().filter(|(_, it)| options.stores.contains(&it.address));
+        match listed.find(|(store, _)| !has_pages(**store)) {
+            Some((store, Reached { address, .. })) => Err(ServerError::Refused(format!(
+                "store {store} at {address} has joined, but can be given no pages; has its disk \
+                 room for them?"
+            ))),
+            None => Ok(None),
+        }
     })
-    .await
+    .await?;
+    Ok(count)
 }
 
 /// Returns once the store at `address` holds nothing and has no vote.
@@ -65,7 +78,7 @@ pub async fn remove_store(options: &ClusterOptions, address: &str) -> Result<Sto
         sleep(POLL).await;
     }
 
-    wait(options, |cluster| {
+    wait(options, async |cluster| {
         let is_removed = cluster.map.store(store).is_some_and(|it| it.state == StoreState::Removed);
         let has_no_vote = cluster.voters.as_ref().is_some_and(|voters| !voters.contains(&store));
         let held =
@@ -85,10 +98,10 @@ pub async fn remove_store(options: &ClusterOptions, address: &str) -> Result<Sto
 /// Until `obstacle` finds none.
 async fn wait(
     options: &ClusterOptions,
-    mut obstacle: impl FnMut(&ClusterStatus) -> Result<Option<String>, ServerError>,
+    mut obstacle: impl AsyncFnMut(&ClusterStatus) -> Result<Option<String>, ServerError>,
 ) -> Result<(), ServerError> {
     let mut reminder = Instant::now() + REMINDER;
-    while let Some(obstacle) = obstacle(&cluster_status(options).await?)? {
+    while let Some(obstacle) = obstacle(&cluster_status(options).await?).await? {
         if Instant::now() >= reminder {
             reminder = Instant::now() + REMINDER;
             tracing::info!("{obstacle}");

@@ -5,11 +5,11 @@ use std::fmt;
 
 use serde::Serialize;
 use tidepool_base::StoreId;
-use tidepool_store_client::StoreMap;
 use tidepool_store_client::map::{Cause, Handover};
+use tidepool_store_client::{Lane, StoreMap};
 
-use crate::StoreStatus;
 use crate::book::StoreStatuses;
+use crate::{NodeStatus, StoreStatus};
 
 pub(crate) struct Margin<'a> {
     pub map: &'a StoreMap,
@@ -48,8 +48,21 @@ impl Margin<'_> {
 
     /// How many of the stores that `count` may fail, whichever they are. `None` if they are too few as it is.
     pub fn spare(&self, counts: impl Fn(&StoreStatus) -> bool) -> Option<usize> {
-        let status = |store| self.status(store).filter(|status| counts(status));
+        self.spare_despite(&BTreeSet::new(), counts)
+    }
+
+    /// The same for a node that has `missed` some of them.
+    fn spare_despite(
+        &self,
+        missed: &BTreeSet<(StoreId, Lane)>,
+        counts: impl Fn(&StoreStatus) -> bool,
+    ) -> Option<usize> {
+        let status_in = |lanes: &[Lane], store| {
+            let is_reached = lanes.iter().all(|lane| !missed.contains(&(store, *lane)));
+            self.status(store).filter(|status| is_reached && counts(status))
+        };
         let of_slices = self.map.all_placements().map(|(lane, slice, placement)| {
+            let status = |store| status_in(&[lane], store);
             let serves = |it: &&StoreStatus| it.data.lane(lane).serves(slice);
             // A handover takes a moment, and any one store may fail in it.
             let is_in_handover = |&(seat, holder): &(_, StoreId)| {
@@ -63,6 +76,7 @@ impl Margin<'_> {
         });
         let votes =
             |it: &&StoreStatus| it.control.as_ref().is_some_and(|it| it.waiting_for.is_none());
+        let status = |store| status_in(&Lane::ALL, store);
         let voting = self.voters.iter().copied().filter_map(status).filter(votes).count();
         of_slices.chain([voting.checked_sub(self.voters.len() / 2 + 1)]).min().flatten()
     }
@@ -71,13 +85,17 @@ impl Margin<'_> {
         self.map.members().filter_map(|(_, entry)| entry.zone.as_ref()).collect()
     }
 
-    /// The zones that could fail whole, one at a time.
-    pub fn spare_zones(&self) -> Vec<String> {
-        let can_fail = |zone: &&String| {
-            self.spare(|status| status.zone.as_ref() != Some(zone) && !status.data.is_full())
-                .is_some()
-        };
-        self.zones().into_iter().filter(can_fail).cloned().collect()
+    /// How many stores may fail, besides a whole `zone`, before none of the `nodes` can commit.
+    pub fn spare_for<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a NodeStatus>,
+        zone: Option<&String>,
+    ) -> Option<usize> {
+        let survives = |its: &Option<String>| zone.is_none() || its.as_ref() != zone;
+        let cuts =
+            BTreeSet::from_iter(nodes.filter(|it| survives(&it.zone)).map(|it| &it.missed_stores));
+        let counts = |it: &StoreStatus| survives(&it.zone) && !it.data.is_full();
+        cuts.into_iter().filter_map(|missed| self.spare_despite(missed, counts)).max()
     }
 
     pub fn healing(&self) -> Option<Healing> {

@@ -13,7 +13,7 @@ use tidepool_net::Secret;
 use tidepool_node::Wait;
 use tidepool_raft::ControlStatus;
 use tidepool_store::Condition;
-use tidepool_store_client::StoreMap;
+use tidepool_store_client::{Lane, StoreMap};
 
 use crate::admin::{ForNode, ask_node};
 use crate::book::StoreStatuses;
@@ -123,6 +123,7 @@ pub struct StoreStatus {
     pub milestones: BTreeMap<Milestone, SystemTime>,
     /// Without the password's verifier.
     pub control: Option<ControlStatus>,
+    pub http_address: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +152,8 @@ pub struct NodeStatus {
     pub sent_bytes: Vec<(Incarnation, u64)>,
     /// How it hears each of them.
     pub peers: Vec<PeerReport>,
+    /// Those that do not answer it.
+    pub missed_stores: BTreeSet<(StoreId, Lane)>,
 }
 
 impl StoreStatus {
@@ -249,6 +252,20 @@ fn cuts_between_voters(margin: &Margin) -> Vec<String> {
     cuts
 }
 
+/// A sentence for each store that takes itself to be well, and that some node can't reach.
+fn cuts_from_nodes(margin: &Margin, nodes: &[Reached<NodeStatus>]) -> Vec<String> {
+    let about = |store: &StoreId| {
+        margin.status(*store).filter(|it| it.data.is_ready())?;
+        let nodes = nodes
+            .iter()
+            .flat_map(|it| &it.status)
+            .filter(|it| it.missed_stores.iter().any(|it| it.0 == *store));
+        let names = Vec::from_iter(nodes.map(|it| it.name.as_str())).join(", ");
+        (!names.is_empty()).then(|| format!("{names} can't reach store {store}"))
+    };
+    margin.stores.keys().filter_map(about).collect()
+}
+
 fn about_demotion(Member { name, duty, .. }: &Member) -> Option<String> {
     let Duty::Demoted(slowness) = duty else { return None };
     Some(format!(
@@ -330,24 +347,22 @@ impl Health {
         });
         let (advice, cuts) = (advice::about(margin), cuts_between_voters(margin));
         let serves = healthy(&of_nodes) > 0 && margin.spare(|_| true).is_some();
-        let spare_stores = margin.spare(|status| !status.data.is_full());
-        let mut spare_zones = margin.spare_zones();
-        spare_zones.retain(|zone| {
-            let mut serving =
+        let has_space = margin.spare(|status| !status.data.is_full()).is_some();
+        let spare_without = |zone: Option<&String>| {
+            let serving =
                 nodes.iter().flat_map(|node| &node.status).filter(|it| it.obstacle.is_none());
-            cuts.is_empty()
-                && damaged.is_empty()
-                && serving.any(|it| it.zone.as_ref() != Some(zone))
-        });
+            margin.spare_for(serving, zone).filter(|_| cuts.is_empty() && damaged.is_empty())
+        };
+        let spare_stores = spare_without(None).unwrap_or(0);
+        let spare_zones = margin.zones().into_iter().filter(|it| spare_without(Some(it)).is_some());
+        let spare_zones = spare_zones.cloned().collect();
         Health {
-            is_up: serves && spare_stores.is_some(),
-            is_read_only: serves && spare_stores.is_none(),
+            is_up: serves && has_space,
+            is_read_only: serves && !has_space,
             zones: margin.zones().len(),
             spare_zones,
             healing: margin.healing(),
-            spare_stores: spare_stores
-                .filter(|_| cuts.is_empty() && damaged.is_empty())
-                .unwrap_or(0),
+            spare_stores,
             spare_nodes: healthy(&of_nodes).saturating_sub(1),
             problems: problems
                 .chain(demoted)
@@ -355,6 +370,7 @@ impl Health {
                 .chain(full)
                 .chain(damaged)
                 .chain(cuts)
+                .chain(cuts_from_nodes(margin, nodes))
                 .chain(no_node)
                 .chain(numbers)
                 .chain(about_prepared_transactions(nodes))

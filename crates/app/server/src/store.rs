@@ -79,6 +79,7 @@ pub fn run_store(
         tokio::spawn(keep_out_old_releases(store.control.states(), secret.clone()));
         tokio::spawn(store.clone().stay_enlisted());
         tokio::spawn(store.clone().keep_planning());
+        tokio::spawn(store.clone().lead_only_while_fit());
         tokio::spawn(store.clone().settle_in());
         let last_incarnation = store.control.stored_state().last_incarnation;
         let looking = async {
@@ -241,6 +242,7 @@ impl Store {
                 admin::answer(link, &outcome).await;
             }
             ForStore::Amend(amendment) => admin::answer(link, &self.amend(amendment).await).await,
+            ForStore::SettledVersion => admin::answer(link, &self.settled_version().await).await,
             ForStore::AcceptLoss { without, leap } => {
                 if let Err(error) = self.marker.raise() {
                     return tracing::error!(%error, "cannot mark the directory's format");

@@ -8,7 +8,7 @@ use clap::Args;
 use tidepool_backup::{BackupOptions, PromoteOptions, Promoted, RestoreOptions, StandbyOptions};
 use tidepool_server::StopSignals;
 
-use crate::operate::Whereabouts;
+use crate::whereabouts::Whereabouts;
 
 /// These commands move all of a cluster's data, which takes more than one thread.
 fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -8,6 +8,7 @@ mod local;
 mod log_writer;
 mod operate;
 mod processes;
+mod whereabouts;
 mod workload;
 
 use std::process::ExitCode;

@@ -1,7 +1,6 @@
 //! The commands that look at a running cluster, or act on it, with the cluster's secret.
 
 use std::io::Write;
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -9,40 +8,8 @@ use anyhow::{Context, bail};
 use clap::Args;
 use tidepool_base::StoreId;
 use tidepool_console::Overview;
-use tidepool_local::Manifest;
-use tidepool_server::{ClusterOptions, Operator};
 
-/// Which cluster: one that `up` made, or any other by its stores.
-#[derive(Args)]
-#[command(next_help_heading = "Which cluster")]
-pub struct Whereabouts {
-    /// The directory of a cluster on this machine
-    #[arg(long, env = "TIDEPOOL_DIR")]
-    dir: Option<PathBuf>,
-    /// Or else the addresses of some of its stores
-    #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(value_parser = tidepool_server::address)]
-    stores: Vec<String>,
-    /// With --stores, the file that holds the cluster's secret
-    #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
-    #[arg(default_value = "/etc/tidepool/secret")]
-    secret_file: PathBuf,
-}
-
-impl Whereabouts {
-    pub fn find(self) -> anyhow::Result<ClusterOptions> {
-        let (stores, secret_file) = match self {
-            // On a store's machine, TIDEPOOL_DIR is the store's own directory.
-            Whereabouts { stores, secret_file: file, .. } if !stores.is_empty() => (stores, file),
-            Whereabouts { dir: Some(dir), .. } => {
-                let stores = Manifest::read(&dir)?.shape.store_addresses();
-                (stores.split(',').map(String::from).collect(), dir.join("secret"))
-            }
-            _ => bail!("say which cluster, with --dir or with --stores and --secret-file"),
-        };
-        Ok(ClusterOptions::new(stores, secret_file))
-    }
-}
+use crate::whereabouts::Whereabouts;
 
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -85,8 +52,12 @@ impl Console {
         let cluster = self.cluster.find()?;
         let token =
             tidepool_console::token(&cluster.admission()?, Duration::from_hours(self.hours.into()));
-        let members = block_on(Operator::new(cluster)?.view())?.members;
-        let address = members.first().map_or("HTTP-ADDRESS-OF-A-STORE", |node| &node.http_address);
+        let status = block_on(tidepool_server::cluster_status(&cluster))?;
+        let nodes =
+            status.view.members.iter().zip(&status.nodes).filter(|(_, it)| it.status.is_ok());
+        let stores = status.stores.values().flat_map(|it| &it.status).map(|it| &it.http_address);
+        let mut answering = nodes.map(|(member, _)| &member.http_address).chain(stores);
+        let address = answering.next().context("no store answers")?;
         let is_local = address.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_loopback());
         println!("{}://{address}/login?token={token}", if is_local { "http" } else { "https" });
         Ok(ExitCode::SUCCESS)
@@ -136,11 +107,11 @@ pub struct AddStores {
 impl AddStores {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let cluster = self.cluster.find()?;
-        block_on(tidepool_server::add_stores(&cluster))?;
-        println!(
-            "The pages are spread over all {} stores.",
-            cluster.book().map().members().count()
-        );
+        let holders = block_on(tidepool_server::add_stores(&cluster))?;
+        match cluster.book().map().members().count() {
+            all if all == holders => println!("The pages are spread over all {all} stores."),
+            all => println!("The pages are spread over {holders} of the {all} stores."),
+        }
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -8,7 +8,7 @@ use tidepool_workload::{
     AuditOptions, Check, FollowOptions, HistoryOptions, LoadOptions, RunOptions, Second,
 };
 
-use crate::operate::Whereabouts;
+use crate::whereabouts::Whereabouts;
 
 #[derive(Subcommand)]
 pub enum Workload {

@@ -165,6 +165,11 @@ impl Placement {
         }
     }
 
+    /// Whether an acknowledged write may be on that store and only one other.
+    pub fn may_hold_newest(&self, store: StoreId) -> bool {
+        matches!(self.role_of(store), Some((Role::Holder | Role::Former, _)))
+    }
+
     pub fn former_in(&self, seat: Seat) -> Option<Tenure> {
         match self.handover {
             Some(Handover::Seated { seat: its, former, .. }) if its == seat => Some(former),

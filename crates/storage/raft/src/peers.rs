@@ -43,7 +43,7 @@ pub(crate) enum ToVoter {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Call {
-    /// Asks for the voter's record. It is answered also while the voter recovers.
+    /// Asks for the voter's record, and whether it has recovered. It is answered also while the voter recovers.
     Recover,
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),

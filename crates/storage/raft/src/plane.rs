@@ -18,7 +18,7 @@ use tidepool_membership::{
 };
 use tidepool_net::{Addresses, Dialer, Greeting, Link, Party, Secret, Service, now};
 use tidepool_store_client::StoreMap;
-use tidepool_store_client::map::FEW_STORES;
+use tidepool_store_client::map::{COPIES, FEW_STORES};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -207,6 +207,11 @@ impl ControlPlane {
     pub async fn step_down(&self) {
         self.0.step_down().await;
     }
+
+    /// The same, but only in favour of one of these stores.
+    pub async fn make_way_for(&self, stores: &[StoreId]) {
+        self.0.make_way(|store| stores.contains(&store)).await;
+    }
 }
 
 impl Plane {
@@ -226,11 +231,16 @@ impl Plane {
     }
 
     pub async fn step_down(&self) {
+        self.make_way(|_| true).await;
+    }
+
+    async fn make_way(&self, is_fit: impl Fn(StoreId) -> bool) {
         let leads = || self.leader() == Some(self.me());
         let Some(raft) = self.raft.get().filter(|_| leads()) else { return };
         let staying = &self.named_voters() & &settled_voters(raft).unwrap_or_default();
-        if let Some(successor) =
-            staying.into_iter().find(|it| *it != self.me().0 && self.is_there(*it))
+        if let Some(successor) = staying
+            .into_iter()
+            .find(|it| *it != self.me().0 && self.is_there(*it) && is_fit(StoreId(*it)))
         {
             let handing_over = async {
                 while raft.trigger().transfer_leader(successor).await.is_ok() && leads() {
@@ -327,6 +337,7 @@ impl Plane {
         // A store that is silent, and need not be heard, must not hold up the others.
         let (mut records, mut asked, mut asking) =
             (BTreeMap::new(), BTreeSet::new(), JoinSet::new());
+        let mut is_cold_start = true;
         loop {
             for store in self.informants(&records).filter(|store| asked.insert(*store)) {
                 // A record grows with the stores.
@@ -336,18 +347,25 @@ impl Plane {
                     if is_repeat {
                         sleep(PATIENCE / 2).await;
                     }
-                    (store, peer.call::<Record>(Call::Recover).await)
+                    (store, peer.call::<(Record, bool)>(Call::Recover).await)
                 });
             }
             sleep(RETRY).await;
             while let Some(Ok((store, record))) = asking.try_join_next() {
                 asked.remove(&store);
                 records.remove(&store);
-                records.extend(record.map(|record| (store, record)));
+                is_cold_start &= !matches!(record, Ok((_, true)));
+                records.extend(record.map(|(record, _)| (store, record)));
             }
             let (map, has_heard) =
                 (self.map(), |store| store == self.me() || records.contains_key(&store));
+            let has_witnesses = is_cold_start && self.are_few() && map.members().count() > COPIES;
             let answers = Answers {
+                witnesses: map
+                    .members()
+                    .filter(|_| has_witnesses)
+                    .map(|(store, _)| store.0)
+                    .collect(),
                 are_all: map.cluster.is_some() && map.members().all(|(store, _)| has_heard(store)),
                 records: records.clone(),
                 named_voters: self.named_voters(),
@@ -412,7 +430,7 @@ impl Plane {
         }
         let raft = self.raft.get();
         match call {
-            Call::Recover => encode::<()>(Ok(self.log.record())),
+            Call::Recover => encode::<()>(Ok((self.log.record(), raft.is_some()))),
             Call::Reaches(store) => encode::<()>(Ok(self.peers.get(store).is_connected())),
             Call::Append(request) => {
                 let answer = raft?.append_entries(request).await;

@@ -7,7 +7,8 @@
 //! Who the voters are is in the most recent log. Had they changed since, one of them would have a later log. It takes all
 //! of them, since the one that is not heard may be that candidate or leader.
 //!
-//! A store that was taken out of the voters is not waited for, unless it could still be elected.
+//! A store that was taken out of the voters is not waited for, unless it could still be elected. But a cold start beside an
+//! empty voter waits for every store, as logs and pages do. Were a second disk old, the others would go on from a log that one has outgrown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,8 @@ pub(crate) struct Answers {
     pub are_all: bool,
     /// The voters that the map names, or the first stores.
     pub named_voters: BTreeSet<u16>,
+    /// Those that are awaited too, if some voter is empty.
+    pub witnesses: BTreeSet<u16>,
     /// If an operator has said to go on even though promises may have been forgotten: without whom.
     pub given_up: Option<Vec<StoreId>>,
 }
@@ -56,6 +59,10 @@ pub(crate) fn recover(
         1 + voting().filter(|record| voters_in(record).contains(store)).count() > voters.len() / 2
     };
     let awaited = &voters | &voting().flat_map(voters_in).filter(could_be_elected).collect();
+    let with_own = voting().chain(voters.contains(&me.0).then_some(own));
+    let blank = with_own.filter(|record| record.last_log_id().is_none()).count();
+    let has_lost_a_disk = blank > 0 && newest.last_log_id().is_some();
+    let awaited = if has_lost_a_disk { &awaited | &answers.witnesses } else { awaited };
     let unheard =
         awaited.into_iter().map(StoreId).filter(|it| *it != me && !others.contains_key(it));
     let (abandoned, silent): (Vec<_>, Vec<_>) =
@@ -76,8 +83,6 @@ pub(crate) fn recover(
         let stores: Vec<_> = silent.iter().map(|store| format!("store {store}")).collect();
         return Ok(Recovery::Waiting(format!("{} to answer", stores.join(" and "))));
     }
-    let voting = voting().chain(voters.contains(&me.0).then_some(own));
-    let blank = voting.filter(|record| record.last_log_id().is_none()).count();
     if !known.is_empty() && blank > voters.len() / 2 && given_up.is_none() {
         let reason = "an operator's decision: most voters are empty, so commits may have been lost";
         return Ok(Recovery::Waiting(reason.to_owned()));
@@ -157,7 +162,13 @@ mod tests {
         match recover(
             StoreId(0),
             &own,
-            &Answers { records, are_all, named_voters: [0, 1, 2].into(), given_up },
+            &Answers {
+                records,
+                are_all,
+                named_voters: [0, 1, 2].into(),
+                witnesses: [].into(),
+                given_up,
+            },
         ) {
             Ok(Recovery::Done(record)) => {
                 let term = record.vote.map_or(0, |vote| vote.leader_id().term);

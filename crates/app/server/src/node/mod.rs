@@ -295,8 +295,8 @@ fn is_wildcard(address: &str) -> bool {
     address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
 }
 
-/// Where others find what listens on `address`, given where they find this node.
-fn reachable(address: &str, peer_address: &str) -> String {
+/// Where others find what listens on `address`, given where they find this process.
+pub(crate) fn reachable(address: &str, peer_address: &str) -> String {
     match (address.rsplit_once(':'), peer_address.rsplit_once(':')) {
         (Some((_, port)), Some((supervisor, _))) if is_wildcard(address) => {
             format!("{supervisor}:{port}")

@@ -168,6 +168,7 @@ impl Process {
         let mut sent_bytes = Vec::from_iter(self.shared.outbox.counters().sent_bytes);
         sent_bytes.sort_unstable();
         let statuses = self.ask_each(|node| node.status(now()));
+        let missed_by = |hub: &Arc<Hub>| hub.input(|core, now| core.shard.missed_stores(now));
         NodeStatus {
             name: self.options.name.clone(),
             peers: self.shared.outbox.peer_reports(),
@@ -186,6 +187,7 @@ impl Process {
             waits: Cause::NAMES.map(str::to_owned).into_iter().zip(tally.waits).collect(),
             lock_waits: self.ask_each(|node| node.waits().to_vec()).concat(),
             sent_bytes,
+            missed_stores: self.hubs.iter().flat_map(missed_by).collect(),
         }
     }
 }
@@ -205,7 +207,9 @@ impl Monitored for Process {
     }
 
     fn export(&self, metrics: &mut Exposition) {
-        let (numbers, tally) = self.numbers();
+        let (numbers, mut tally) = self.numbers();
+        // An alert goes by its increase, which the first sample of a series does not have.
+        tally.errors.entry("08007").or_default();
         for (name, help, value) in numbers {
             match name.ends_with("_total") {
                 true => metrics.counter(name, help, value),

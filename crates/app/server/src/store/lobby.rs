@@ -81,6 +81,7 @@ impl Arrival {
             copy_bytes_per_second: self.options.copy_bytes_per_second(),
             milestones: Default::default(),
             control: None,
+            http_address: crate::node::reachable(&self.options.http, &self.address),
         }
     }
 
@@ -140,13 +141,15 @@ impl Arrival {
             let ask = async |(position, address): (u16, String)| {
                 let asking = ask_store::<StoreStatus>(&address, &secret, ForStore::Status);
                 let answer = timeout(patience, asking).await;
-                Some((answer.ok()?.ok()?.mark, position, address))
+                Some((answer.ok()?.ok()?, position, address))
             };
             let (mut asking, mut have_all_answered) =
                 ((0..).zip(listed).map(ask).collect::<FuturesUnordered<_>>(), true);
+            let mut has_cluster = is_member;
             while let Some(answer) = asking.next().await {
+                has_cluster |= answer.as_ref().is_some_and(|it| it.0.map.cluster.is_some());
                 have_all_answered &= answer.is_some();
-                if let Some((_, position, address)) = answer.filter(|it| it.0 == self.mark) {
+                if let Some((_, position, address)) = answer.filter(|it| it.0.mark == self.mark) {
                     self.position = Some(StoreId(position));
                     self.address = self.options.advertise.clone().unwrap_or(address);
                     return Ok(());
@@ -157,7 +160,8 @@ impl Arrival {
                 None if is_over || is_member => break,
                 Some(wildcard) if is_over => {
                     let own = route_to(&self.options.cluster.stores, wildcard).await;
-                    let own = own.filter(|_| have_all_answered || is_member);
+                    // A founder goes by its place in the list, which may be one that is silent so far.
+                    let own = own.filter(|_| have_all_answered || has_cluster);
                     self.address = own.ok_or(ServerError::NotListed(self.address.clone()))?;
                     break;
                 }

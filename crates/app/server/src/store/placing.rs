@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
 use tidepool_membership::Command;
 use tidepool_store::planner::{self, Survey};
-use tidepool_store_client::map::{Handover, StoreState};
+use tidepool_store_client::map::{Handover, StoreState, Version};
 use tidepool_store_client::{COPIES, StoreMap};
 use tokio::time::{sleep, timeout};
 
@@ -115,15 +115,34 @@ impl Store {
         self.commit(planner::next_map(&self.committed_map(), &surveys)?).await
     }
 
-    /// A leader whose own disk hangs can plan nothing, so it makes way.
+    /// `None` unless this store leads.
+    pub(super) async fn settled_version(&self) -> Option<Option<Version>> {
+        let surveys = self.surveys_as_leader().await?;
+        Some(planner::settled_version(&self.committed_map(), &surveys))
+    }
+
+    /// A leader plans by what its own lanes hear. So one whose disk takes no write makes way, for a store whose disk does.
+    pub(super) async fn lead_only_while_fit(self: Arc<Self>) {
+        loop {
+            sleep(10 * PLANNING_INTERVAL).await;
+            if self.control.leads()
+                && !self.data.status().can_write()
+                && self.book().map().members().count() > COPIES
+                && let Ok(stores) = self.book().ask_all(&self.arrival.secret).await
+            {
+                let statuses = stores.into_values().flat_map(|it| it.status);
+                let fit = Vec::from_iter(
+                    statuses.filter(|it| it.data.can_write()).filter_map(|it| it.id),
+                );
+                self.control.make_way_for(&fit).await;
+            }
+        }
+    }
+
     async fn surveys_as_leader(&self) -> Option<[Survey; 2]> {
         let is_open = self.control.states().borrow().verifier.is_some();
         (is_open && self.control.leads()).then_some(())?;
-        let surveys = timeout(20 * PLANNING_INTERVAL, self.data.surveys()).await.ok().flatten();
-        if surveys.is_none() && self.book().map().members().count() > COPIES {
-            self.control.step_down().await;
-        }
-        surveys
+        timeout(20 * PLANNING_INTERVAL, self.data.surveys()).await.ok().flatten()
     }
 
     pub(super) fn committed_map(&self) -> Arc<StoreMap> {

@@ -6,13 +6,14 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use tidepool_testbed::postgres::Client;
-use tidepool_testbed::{Cluster, RawClient, eventually, rows, sqlstate, succeed};
+use tidepool_testbed::{Background, Cluster, RawClient, eventually, rows, sqlstate, succeed};
 
 use crate::archives::followed;
 use crate::backups::wait_for_the_archive;
 use crate::greedy_clients::raw;
 use crate::healing::status;
-use crate::{Load, start};
+use crate::stores::another_store;
+use crate::{Load, TIDEPOOL, start};
 
 /// A cluster whose stores each run on a small tmpfs, in a mount namespace of their own.
 struct SmallDisks {
@@ -49,10 +50,13 @@ impl SmallDisks {
 
     /// Takes whatever space is left, or has come free.
     fn take_space(&self) {
-        for path in &self.ballasts {
-            let mut ballast = File::options().append(true).create(true).open(path).unwrap();
-            std::io::copy(&mut std::io::repeat(0), &mut ballast).unwrap_err();
-        }
+        (0..self.ballasts.len()).for_each(|store| self.take_space_of(store));
+    }
+
+    fn take_space_of(&self, store: usize) {
+        let mut ballast =
+            File::options().append(true).create(true).open(&self.ballasts[store]).unwrap();
+        std::io::copy(&mut std::io::repeat(0), &mut ballast).unwrap_err();
     }
 
     /// Returns once the client's commits are refused.
@@ -234,4 +238,29 @@ fn a_slot_can_be_dropped_and_one_that_stays_is_whole_or_says_that_it_is_lost() {
         Ok(row) => assert!(row.get::<_, bool>(0)),
         Err(error) => assert_eq!(error.code().unwrap().code(), "55000"),
     }
+}
+
+#[test]
+fn a_leader_that_can_write_nothing_makes_way_so_that_a_new_store_gets_slices() {
+    let disks = SmallDisks::start("--nodes 1 --threads 1");
+    let cluster = &disks.cluster;
+    let stores = || status(cluster)["stores"].as_array().unwrap().clone();
+    let leader = stores().iter().position(|store| store["leads"] == true).unwrap();
+    let (process, mut client) = (cluster.process(&format!("store{leader}")), cluster.connect(0));
+    rows(&mut client, "CREATE TABLE filler (text text)");
+    eventually("its reserve is used up", || {
+        File::create(disks.ballasts[leader].with_file_name("logs/reserve")).unwrap();
+        disks.take_space_of(leader);
+        _ = client.batch_execute(
+            "INSERT INTO filler SELECT md5(n::text) FROM generate_series(1, 2000) n",
+        );
+        process.obstacle().is_some_and(|why| why.contains("waits for space"))
+    });
+    let new =
+        another_store(&cluster.process("store0"), 3, &cluster.manifest().shape.store_addresses());
+    let _running = Background::start(cluster.command(TIDEPOOL).args(&new.argv[1..]));
+    eventually("the new store has logs", || {
+        disks.take_space_of(leader);
+        stores().get(3).is_some_and(|store| store["log_slices"] != 0)
+    });
 }

@@ -136,3 +136,9 @@ fn sizes_progress_and_the_times_of_a_plans_steps() {
         "{plan}"
     );
 }
+
+#[test]
+fn unknown_outcomes_are_counted_from_zero_so_that_the_first_raises_the_alert() {
+    let metrics = start("--nodes 1").process("node0").get("/metrics").unwrap();
+    assert!(metrics.contains("tidepool_engine_errors_total{sqlstate=\"08007\"} 0\n"));
+}

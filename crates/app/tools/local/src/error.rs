@@ -9,6 +9,8 @@ pub enum Error {
     NoCluster(PathBuf),
     #[error("{} does not describe a tidepool cluster", path.display())]
     BadManifest { path: PathBuf, source: serde_json::Error },
+    #[error("the cluster in {} is not running; the one at its ports runs from {}", dir.display(), twin.display())]
+    Twin { dir: PathBuf, twin: PathBuf },
     #[error("this cluster was created with --{flag} {value}, and that cannot be changed here")]
     Unchangeable { flag: &'static str, value: u16 },
     #[error("--port {0} is too high: a cluster uses the 500 ports from there")]

@@ -52,6 +52,21 @@ pub struct Process {
     pub dir: Option<PathBuf>,
 }
 
+pub(crate) fn all_pids() -> impl Iterator<Item = u32> {
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// Without the program. None if there is no such process.
+pub(crate) fn arguments_of(pid: u32) -> Vec<String> {
+    let line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    line.split_terminator('\0').skip(1).map(String::from).collect()
+}
+
+pub(crate) fn value_of<'a>(flag: &str, arguments: &'a [String]) -> Option<&'a String> {
+    arguments.iter().skip_while(|it| *it != flag).nth(1)
+}
+
 impl Process {
     pub(crate) fn add_flag(&mut self, flag: &str, value: impl fmt::Display) {
         self.argv.extend([format!("--{flag}"), value.to_string()]);
@@ -105,16 +120,11 @@ impl Process {
         if self.has_pid(self.pid) {
             return Some(self.pid);
         }
-        let entries = std::fs::read_dir("/proc").ok()?.flatten();
-        let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        pids.find(|&pid| self.has_pid(pid))
+        all_pids().find(|&pid| self.has_pid(pid))
     }
 
     fn has_pid(&self, pid: u32) -> bool {
-        let Ok(line) = std::fs::read_to_string(format!("/proc/{pid}/cmdline")) else {
-            return false;
-        };
-        !self.arguments().is_empty() && line.split_terminator('\0').skip(1).eq(self.arguments())
+        !self.arguments().is_empty() && arguments_of(pid) == self.arguments()
     }
 
     /// Says whether there was a process to signal.

@@ -162,6 +162,11 @@ impl Shard {
         storage.or(life.live.status(now).waiting_for.map(str::to_owned))
     }
 
+    /// See [`QuorumClient::missed_stores`].
+    pub fn missed_stores(&self, now: Moment) -> Vec<(StoreId, Lane)> {
+        self.life.iter().flat_map(|life| life.storage.missed_stores(now)).collect()
+    }
+
     pub fn handle_notice(&mut self, now: Moment, notice: Notice) {
         match (notice, &mut self.life) {
             (Notice::Joined(member), _) => self.begin_life(now, member),

@@ -62,6 +62,16 @@ impl QuorumClient {
         suspects.map(of_slice).max().unwrap_or(Reach::Prompt)
     }
 
+    /// The stores that have long owed it a reply, and in which lane.
+    pub fn missed_stores(&self, now: Moment) -> impl Iterator<Item = (StoreId, Lane)> {
+        Lane::ALL.into_iter().flat_map(move |lane| {
+            let channels = (0..).map(StoreId).zip(&self.channels[lane as usize]);
+            channels
+                .filter(move |(_, it)| it.silent_for(now) >= MISSING_AFTER)
+                .map(move |it| (it.0, lane))
+        })
+    }
+
     /// If some slice has no quorum, a sentence that says which stores are missed and why.
     pub fn waiting_for(&self, now: Moment) -> Option<String> {
         let trouble = |lane: Lane, store: StoreId, abstains: bool| {

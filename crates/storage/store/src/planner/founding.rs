@@ -11,7 +11,7 @@ pub fn first_map(cluster: ClusterId, stores: Vec<StoreEntry>, section_mask: u64)
     let (cluster, slices) = (Some(cluster), Default::default());
     let mut map = StoreMap { cluster, version: 1, stores, section_mask, page_groups: 1, slices };
     map.slices = Lane::ALL.map(|lane| place(&map, moves::least_slices(lane, map.stores.len())));
-    roster::choose_voters(&mut map, None);
+    roster::choose_voters(&mut map, &[]);
     map
 }
 

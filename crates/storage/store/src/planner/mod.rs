@@ -97,7 +97,7 @@ pub fn next_map(committed: &Arc<StoreMap>, surveys: &[Survey; 2]) -> Option<Stor
     for (lane, survey) in Lane::ALL.into_iter().zip(surveys) {
         moves::plan(&mut map, lane, survey);
     }
-    roster::choose_voters(&mut map, Some(&surveys[Lane::Log as usize]));
+    roster::choose_voters(&mut map, surveys);
     for (store, entry) in base.members() {
         let is_idle = || base.all_placements().all(|(.., it)| it.role_of(store).is_none());
         if entry.state == StoreState::Leaving && !entry.votes && is_idle() {

@@ -97,15 +97,16 @@ pub fn remove(map: &StoreMap, store: StoreId, surveys: &[Survey; 2]) -> Result<S
 }
 
 /// Five voters if no zone then has most of them, and else three. They change as little as may be.
-pub(super) fn choose_voters(map: &mut StoreMap, survey: Option<&Survey>) {
+/// A voter's record may share a disk with either lane, so both must work.
+pub(super) fn choose_voters(map: &mut StoreMap, surveys: &[Survey]) {
     let is_fit = |&(store, entry): &(StoreId, &StoreEntry)| {
         let is_there =
             |it: &Survey| if entry.votes { !it.is_dead(store) } else { it.is_well(store) };
-        entry.state == StoreState::Member && survey.is_none_or(is_there)
+        entry.state == StoreState::Member && surveys.iter().all(is_there)
     };
     let (mut fit, mut chosen) = (Vec::from_iter(map.members().filter(is_fit)), Vec::new());
     while chosen.len() < MOST_VOTERS && !fit.is_empty() {
-        let is_leader = |store| survey.is_some_and(|survey| survey.me == store);
+        let is_leader = |store| surveys.iter().any(|survey| survey.me == store);
         let crowding = |store| neighbours(map, store, chosen.iter().copied());
         fit.sort_by_key(|&(store, entry)| {
             (crowding(store), !entry.votes, !is_leader(store), store)
