@@ -179,6 +179,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [An import that follows applies whole rows by key](following-imports.md)
 - [A cutover or a return succeeds only with proof](proving-a-move.md)
 - [The change feed is captured once, and stored as rows](change-feed.md)
+- [Writers record the feed's events](recorded-events.md)
 - [The feed, the standby and the import at the peak](following-at-the-peak.md)
 - [The cluster has one format, and an operator raises it](two-releases.md)
 - [Stores encrypt below the journal](encrypted-stores.md)

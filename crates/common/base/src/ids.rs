@@ -83,6 +83,8 @@ impl TreeId {
     pub const SPILLS: TreeId = TreeId(9);
     /// The state of the change feed, and its slots.
     pub const FEED: TreeId = TreeId(12);
+    /// Has no pages. Writes to it carry events for the change feed, and are only logged. They come last in a commit, and claim nothing.
+    pub const EVENTS: TreeId = TreeId(13);
     /// How far a restore, a standby or a backup has come. It is about this cluster, so it is never restored.
     pub const RESTORE_STATE: TreeId = TreeId(Self::FIRST_UNRESERVED.0 - 1);
 }

@@ -189,24 +189,31 @@ pub enum Guard {
         column: u16,
         value: Row,
     },
+    /// The whole row has about so many bytes at most. Increments that overlap with this one may add a few.
+    NoWiderThan {
+        bytes: u32,
+    },
 }
 
 impl Guard {
-    pub fn column(&self) -> u16 {
-        let (Guard::AtLeast { column, .. }
-        | Guard::AtMost { column, .. }
-        | Guard::Equals { column, .. }) = self;
-        *column
+    pub fn column(&self) -> Option<u16> {
+        match *self {
+            Guard::AtLeast { column, .. }
+            | Guard::AtMost { column, .. }
+            | Guard::Equals { column, .. } => Some(column),
+            Guard::NoWiderThan { .. } => None,
+        }
     }
 
     /// Whether it holds of a row to which its increment has been made.
     pub fn holds(&self, row: &[u8]) -> bool {
-        let field = Fields::of(row).nth(self.column().into());
+        let field = self.column().and_then(|column| Fields::of(row).nth(column.into()));
         let number = || field.and_then(Amount::of).map(Amount::units);
         match self {
             Guard::AtLeast { units, .. } => number().is_some_and(|found| found >= *units),
             Guard::AtMost { units, .. } => number().is_some_and(|found| found <= *units),
             Guard::Equals { value, .. } => field == value.fields().next(),
+            Guard::NoWiderThan { bytes } => row.len() <= *bytes as usize,
         }
     }
 }

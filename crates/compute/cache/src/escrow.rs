@@ -80,6 +80,7 @@ impl Terms {
             match *guard {
                 Guard::AtLeast { column, units } => add(column, units, i128::MAX)?,
                 Guard::AtMost { column, units } => add(column, i128::MIN, units)?,
+                Guard::NoWiderThan { .. } => guard.holds(row).then_some(())?,
                 // Nothing can be added to such a field, so it holds while the reservation does.
                 Guard::Equals { column, ref value } => {
                     let found = field(row, column).filter(|&found| Amount::of(found).is_none());
@@ -97,7 +98,7 @@ impl Terms {
                 Edit::Set { .. } => field(row, column).map(|_| set |= bit(column))?,
             }
         }
-        increment.guards.iter().for_each(|guard| relied_on |= bit(guard.column()));
+        increment.guards.iter().filter_map(Guard::column).for_each(|it| relied_on |= bit(it));
         (terms.set, terms.relied_on) = (set, relied_on);
         Some(terms)
     }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
+use futures_util::future::join;
 use rustc_hash::FxHashMap;
 use tidepool_base::{Key, Timestamp, TreeId};
 use tidepool_txn::{Engine, SchemaVersion};
@@ -51,7 +52,9 @@ pub struct CatalogCache {
     version: Cell<Option<SchemaVersion>>,
     /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
     settled: RefCell<FxHashMap<ObjectId, (u32, Timestamp)>>,
-    loading: tokio::sync::Mutex<()>,
+    pub(crate) loading: tokio::sync::Mutex<()>,
+    /// What slots follow of the database, and the schema version that was current before that was read.
+    pub(crate) feed_scope: Cell<Option<(SchemaVersion, Option<crate::Scope>)>>,
     pub(crate) loader: Arc<Loader>,
     pub(crate) has_much_news: Cell<bool>,
     sources: Rc<[VirtualSource]>,
@@ -105,6 +108,7 @@ impl CatalogCache {
             version: Cell::new(None),
             settled: RefCell::default(),
             loading: tokio::sync::Mutex::default(),
+            feed_scope: Cell::new(None),
             has_much_news: Cell::new(false),
             sources,
             samples: Default::default(),
@@ -174,7 +178,8 @@ impl CatalogCache {
         }
         let errand = Errand::begin(&self.engine)?;
         let version = self.engine.schema_version();
-        let loaded = self.loader.load(&errand).await?;
+        let (loaded, _) = join(self.loader.load(&errand), self.rule_out_feed(version)).await;
+        let loaded = loaded?;
         self.adopt(&loaded);
         self.has_much_news.set(crate::news::needs_trimming(loaded.news.keys.len()));
         self.version.set(Some(version));

@@ -76,7 +76,9 @@ pub use describe::value_list;
 pub use distribution::Distribution;
 pub use errand::{Errand, unless_interrupted};
 pub use feed::{
-    FEED_LOCK, FeedKey, FeedNote, FeedRow, FeedState, Scope, Truncation, database_exists,
+    FEED_ANNOUNCEMENT, FeedAttribute, FeedEvent, FeedKey, FeedName, FeedRelation, FeedRoute,
+    FeedRow, FeedState, Followed, FollowedTables, Scope, Truncation, begin_recording,
+    database_exists, feed_lock,
 };
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{

@@ -36,7 +36,7 @@ pub struct CatalogSession {
     pub(crate) temporary_quota: Quota,
     /// The transaction's id, once it has been asked for.
     pub(crate) id: Cell<Option<u64>>,
-    pub(crate) feed_duty: Cell<Option<crate::feed::Duty>>,
+    pub(crate) following: RefCell<crate::feed::Following>,
     /// The table locks of the statements and cursors that are under way.
     pub(crate) in_use: RefCell<Vec<Arc<[TableLock]>>>,
     /// What no statement may enter while its DDL is going through a table. See [`Scanning`].
@@ -95,8 +95,6 @@ pub(crate) struct Draft {
     listed_trees: Vec<TreeId>,
     /// The listed trees that no savepoint has seen, and that may therefore be filled further.
     open_trees: Vec<TreeId>,
-    /// Trees that it has replaced, but whose writes the change feed must see.
-    pub followed_trees: Vec<TreeId>,
     /// The edition of a committed catalog, and that catalog with the steps applied.
     pub overlaid: Option<(u64, Arc<Catalog>)>,
 }
@@ -158,7 +156,7 @@ impl CatalogSession {
             temporary_quota: Quota::default(),
             id,
             in_use,
-            feed_duty: Cell::default(),
+            following: RefCell::default(),
             scanned: RefCell::default(),
         })
     }
@@ -532,9 +530,7 @@ impl CatalogSession {
         let kept: BTreeSet<_> =
             old.filter(|it| it.is_temporary()).flat_map(Object::trees).collect();
         for &tree in &dead {
-            if !draft.followed_trees.contains(&tree) {
-                transaction.discard_tree(tree);
-            }
+            transaction.discard_tree(tree);
             if !kept.contains(&tree) {
                 transaction.put(&garbage::entry(tree), Row::new())?;
             }

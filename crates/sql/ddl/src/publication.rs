@@ -30,7 +30,6 @@ impl Ddl<'_> {
         if statement.for_all_tables && !catalog.is_superuser(self.role) {
             bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to create FOR ALL TABLES publication");
         }
-        self.session.prepare_to_publish(&self.transaction).await?;
         self.take_publication_name(&statement.pubname).await?;
         self.rely_on(&[self.role]).await?;
         let mut publication = Publication {
@@ -61,9 +60,6 @@ impl Ddl<'_> {
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "publication \"{name}\" is defined as FOR ALL TABLES"
             );
-        }
-        if statement.action() != ApDropObjects {
-            self.session.prepare_to_publish(&self.transaction).await?;
         }
         let contents = self.contents_of(&statement.pubobjects).await?;
         if statement.action() == ApSetObjects {

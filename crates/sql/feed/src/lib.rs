@@ -6,9 +6,9 @@
 
 mod capture;
 mod decode;
+mod event;
 mod reader;
 mod record;
-mod relation;
 mod segments;
 mod slots;
 mod start;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidepool_base::Row;
+use tidepool_base::{KeyRange, Row, TreeId};
 use tidepool_catalog::{Errand, FeedKey, FeedRow, FeedState};
 use tidepool_txn::RowKey;
 use tidepool_txn::panics::contain;
@@ -14,6 +14,7 @@ use crate::segments::{Segment, read_all};
 use crate::{HeldSlot, Lsn, Messages, ON_DECODING_THREAD, Options, Presentation, Slot};
 
 const CHUNKS_AT_ONCE: u32 = 8;
+const BLOCKS_AT_ONCE: usize = 32;
 
 /// A place among the chunks.
 pub(crate) struct Chunks {
@@ -127,6 +128,20 @@ async fn read_rows(slot: &HeldSlot, keys: Vec<RowKey>) -> Result<Vec<Row>> {
     }
 }
 
+/// The first few in a range, or none if it is empty.
+async fn read_blocks(slot: &HeldSlot, tree: TreeId, range: KeyRange) -> Result<Vec<Row>> {
+    let (errand, mut rest) = (Errand::begin(&slot.engine)?, Some(range));
+    let snapshot = errand.snapshot().await?;
+    loop {
+        match errand.scan(tree, &mut rest, snapshot, BLOCKS_AT_ONCE).await {
+            Ok(Some(rows)) if rows.is_empty() => {}
+            Ok(Some(rows)) => return Ok(rows.iter().map(|(_, row)| row.into()).collect()),
+            // The tree goes when the slot is invalidated, and that must not pass for its end.
+            ending => return slot.read().await.and(ending.map(|_| Vec::new()).map_err(Into::into)),
+        }
+    }
+}
+
 pub struct Reader {
     slot: Rc<HeldSlot>,
     chunks: Chunks,
@@ -169,6 +184,7 @@ impl Reader {
                 rows => rows,
             },
             Need::Rows(keys) => read_rows(&self.slot, keys.clone()).await?,
+            Need::Blocks(tree, range) => read_blocks(&self.slot, *tree, range.clone()).await?,
             Need::Room => Vec::new(),
             Need::Nothing => return Ok(None),
         };

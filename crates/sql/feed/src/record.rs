@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize, Serializer};
 use tidepool_base::{Field, Fields, Row, Timestamp, TreeId};
 use tidepool_catalog::{ObjectId, Truncation};
-use tidepool_txn::intent::Undone;
+use tidepool_txn::intent::{Step, Undone};
 use tidepool_types::{Result, SqlError, sql_error};
 
 use crate::Lsn;
@@ -52,6 +52,16 @@ pub(crate) enum Record<'a, Table = u32> {
     /// The table got rows that no log shows.
     Gap(Table),
     Commit,
+    /// The transaction has spilled events, which are in this [`crate::segments::Spill`]'s tree.
+    Recording {
+        tree: TreeId,
+        undone: Undone,
+    },
+    /// Stands for the next of those, up to a step.
+    Play {
+        below: Step,
+        width: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,7 +73,7 @@ pub(crate) struct Begin {
     pub width: u64,
 }
 
-/// Stands for some of the changes that a large transaction has made to one table.
+/// Stands for some of the net changes that a large transaction from before format 12 has made to one table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Spilled {
     /// The [`crate::segments::Spill`]'s, and the table's.
@@ -86,7 +96,12 @@ impl<'a, Table> Record<'a, Table> {
                 Record::Change { old, new, .. } => length(old) + length(new),
                 Record::Message { content, .. } => content.0.len() as u64,
                 Record::Spilled(_, spilled) => spilled.width,
-                Record::Begin(_) | Record::Truncate(..) | Record::Gap(_) | Record::Commit => 0,
+                Record::Play { width, .. } => *width,
+                Record::Recording { .. }
+                | Record::Begin(_)
+                | Record::Truncate(..)
+                | Record::Gap(_)
+                | Record::Commit => 0,
             }
     }
 
@@ -105,6 +120,8 @@ impl<'a, Table> Record<'a, Table> {
             Record::Spilled(table, spilled) => Record::Spilled(map(table), spilled),
             Record::Gap(table) => Record::Gap(map(table)),
             Record::Commit => Record::Commit,
+            Record::Recording { tree, undone } => Record::Recording { tree, undone },
+            Record::Play { below, width } => Record::Play { below, width },
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, Key, KeyRange, Timestamp, TreeId};
 use tidepool_catalog::{Errand, FeedKey, FeedRow, FeedState};
-use tidepool_txn::intent::WriterId;
+use tidepool_txn::intent::{Step, WriterId};
 use tidepool_txn::{Engine, Interrupt, Premise, RowKey, Write};
 use tidepool_types::{Boxed, Result, Value};
 
@@ -68,7 +68,8 @@ impl Segment {
     }
 }
 
-/// The intents of a large transaction, which are logged long before it is known where in the stream they belong.
+/// The events of a large transaction, which are logged long before it is known where in the stream they belong. Its tree has
+/// their blocks, by first step. Of a transaction from before format 12 it has the intents instead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Spill {
     pub tree: TreeId,
@@ -97,6 +98,10 @@ impl FeedRow for Spill {}
 impl Spill {
     pub fn key(&self) -> RowKey {
         FeedKey::Spill.of(&self.tree.0.to_be_bytes())
+    }
+
+    pub fn block_key(first: Step) -> Key {
+        Key::from(&first.to_be_bytes()[..])
     }
 
     pub fn chunk_key(tree: TreeId, source: TreeId, run: u32, number: u32) -> RowKey {

@@ -9,9 +9,9 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::Change;
 use tidepool_catalog::{
-    Errand, FEED_LOCK, FeedKey, FeedRow, FeedState, MAX_NAME_BYTES, ObjectId, Scope,
+    Errand, FEED_ANNOUNCEMENT, FeedKey, FeedRow, FeedState, MAX_NAME_BYTES, ObjectId, Scope,
 };
-use tidepool_txn::{Engine, LockMode, Premise, RowKey, TableLock, WaitPolicy, Write};
+use tidepool_txn::{Engine, LockMode, Premise, RowKey, WaitPolicy, Write};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
 use crate::Lsn;
@@ -19,8 +19,6 @@ use crate::record::LEAST_WIDTH;
 use crate::segments::{pause, put, read_all};
 
 pub const MAX_SLOTS: usize = 100;
-/// No one enters it. Closing it raises every node's schema version, which makes the scribe hold the logs.
-const ANNOUNCEMENT: TableLock = TableLock { id: 1, ..FEED_LOCK };
 /// A user that has just left may take this many pauses to let go.
 const PAUSES_FOR_LAST_USER: usize = 50;
 
@@ -165,9 +163,7 @@ pub(crate) async fn amend(
     if state.scopes != old.scopes {
         state.revision += 1;
         writes.push(put(FeedState::key(), &state));
-        if old.scopes.is_empty() {
-            errand.close(ANNOUNCEMENT, true).await?;
-        }
+        errand.close(FEED_ANNOUNCEMENT, true).await?;
     }
     Ok(errand.commit_history(writes).await.map(drop)?)
 }

@@ -1,40 +1,29 @@
 //! A new slot's starting point: a snapshot, and the position before which lie just the commits that it sees.
 
-use std::collections::BTreeSet;
-
-use tidepool_base::{Key, Timestamp, TreeId};
-use tidepool_catalog::{Errand, FEED_LOCK};
-use tidepool_txn::intent::WriterId;
-use tidepool_txn::{LockMode, RowKey, TableLockMode, Transaction, WaitPolicy};
+use tidepool_base::Timestamp;
+use tidepool_catalog::feed_lock;
+use tidepool_txn::{TableLockMode, Transaction, list_prepared};
 use tidepool_types::Result;
 
 use crate::reader::Chunks;
 use crate::record::{Bytes, Chunk, Record, Unpacked};
-use crate::segments::{pause, scan};
+use crate::segments::pause;
 use crate::{HeldSlot, Lsn, current_position, stored_position};
 
 impl HeldSlot {
-    /// Waits for the transactions that the stream may have only a part of: those that have renewed a table or spilled.
+    /// Waits for the transactions that the stream may have only a part of: those that have written in its database.
     /// Returns a position before which there is no commit that a snapshot taken afterwards would miss.
     pub async fn await_earlier_writers(&self, transaction: &Transaction) -> Result<Lsn> {
         current_position(&self.engine).await?;
-        transaction.hold_table_lock(FEED_LOCK, TableLockMode::Outwait, true).await?;
-        let errand = Errand::begin(&self.engine)?;
-        let notes = RowKey { tree: TreeId::SPILLS, key: Key::new() };
-        let writer_of = |key: &[u8], _: &[u8]| {
-            Ok(key.first_chunk().map(|it| WriterId(u64::from_be_bytes(*it))))
-        };
-        let writers = scan(&errand, notes, errand.snapshot().await?, writer_of).await?;
-        drop(errand);
-        let errand = Errand::begin(&self.engine)?;
-        for writer in BTreeSet::from_iter(writers.into_iter().flatten()) {
-            while errand
-                .lock_all(vec![writer.outcome_key()], LockMode::KeyShare, WaitPolicy::Peek)
-                .await?[0]
-                .is_none()
-            {
-                pause().await?;
-            }
+        let database = self.read().await?.definition.database;
+        let mut prepared = list_prepared(&self.engine).await?;
+        transaction.hold_table_lock(feed_lock(database), TableLockMode::Outwait, true).await?;
+        // One from before format 12 has not entered that lock.
+        prepared.retain(|(_, heading)| heading.label.database == database.0);
+        while !prepared.is_empty() {
+            pause().await?;
+            let left = list_prepared(&self.engine).await?;
+            prepared.retain(|(_, own)| left.iter().any(|(_, it)| it.prepared == own.prepared));
         }
         stored_position(&self.engine).await
     }

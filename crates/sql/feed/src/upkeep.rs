@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_base::{Change, TreeId};
-use tidepool_catalog::{Errand, FeedKey, FeedState, database_exists};
+use tidepool_catalog::{Errand, FEED_ANNOUNCEMENT, FeedKey, FeedState, database_exists};
 use tidepool_txn::{Engine, Premise, RowKey, Write};
 use tidepool_types::Result;
 
@@ -21,6 +21,7 @@ pub async fn abandon(engine: &Rc<dyn Engine>, stuck: &FeedState, reason: &str) -
     state.scopes.clear();
     (state.revision, state.generation) = (state.revision + 1, state.generation + 1);
     reason.clone_into(&mut state.loss);
+    errand.close(FEED_ANNOUNCEMENT, true).await?;
     // One write, which full logs and full disks take too.
     errand.commit_history(vec![put(FeedState::key(), &state)]).await?;
     tracing::error!("all replication slots are invalidated, because {reason}");

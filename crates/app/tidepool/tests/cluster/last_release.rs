@@ -15,10 +15,10 @@ use crate::start;
 const FIRST_TRANSACTION_ID: u64 = 16384;
 
 /// A fixture, and whether its release kept the outcomes of transactions.
-struct Written(TempDir, bool);
+pub struct Written(TempDir, bool);
 
 impl Written {
-    fn named(name: &str) -> Written {
+    pub fn named(name: &str) -> Written {
         let (directory, packed) =
             (TempDir::new().unwrap(), repository(&format!("tests/last-release/{name}.tar.gz")));
         succeed(Command::new("tar").arg("-xzf").arg(packed).arg("-C").arg(directory.path()));
@@ -26,7 +26,7 @@ impl Written {
     }
 
     /// On the stores of a site.
-    fn start(&self, site: &str) -> Cluster {
+    pub fn start(&self, site: &str) -> Cluster {
         let cluster = start("--nodes 2");
         cluster.down();
         for store in ["store0", "store1", "store2"] {

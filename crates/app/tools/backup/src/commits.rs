@@ -157,7 +157,8 @@ impl<'a> Commits<'a> {
         self.check_witnesses(&still, &view.members)?;
 
         let bytes = logs.size_bytes();
-        let writes = aside(move || logs.merge(through)).await?;
+        let mut writes = aside(move || logs.merge(through)).await?;
+        writes.retain(|(_, row, _)| row.tree != tidepool_base::TreeId::EVENTS);
         // A restore writes its pages past the logs.
         if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE && !history::is_note(row)) {
             return Err(Error::Gap);

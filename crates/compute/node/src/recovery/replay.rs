@@ -222,7 +222,8 @@ impl Replay {
                 continue;
             }
             let owner = owner.filter(|_| !shard.log.strays.contains(&write.timestamp));
-            let is_safe = owner.is_some_and(|owner| self.is_in_custody(&write, owner));
+            let is_safe = write.row.tree == tidepool_base::TreeId::EVENTS
+                || owner.is_some_and(|owner| self.is_in_custody(&write, owner));
             if write.timestamp > shard.progress.saved_through && !is_safe {
                 self.installs_in_flight += 1;
                 shard.metrics.replayed_writes += 1;

@@ -103,9 +103,11 @@ impl Committing {
         }
     }
 
-    /// Where each write is locked.
+    /// Where each write is locked. Events are not.
     pub fn owners(&self) -> impl Iterator<Item = Incarnation> {
-        self.places.iter().flat_map(|place| std::iter::repeat_n(place.location.node, place.rows))
+        let of_place = |place: &Place| std::iter::repeat_n(place.location.node, place.rows);
+        let nowhere = std::iter::repeat(Incarnation::default());
+        self.places.iter().flat_map(of_place).chain(nowhere).take(self.writes.len())
     }
 
     /// Only a commit that is being logged outlives its era.
@@ -235,7 +237,7 @@ impl Transaction {
         let Commit { writes, reads, may_pass_on, is_tentative, redefinition, .. } = commit;
         let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
-        while let Some(write) = rest.first() {
+        while let Some(write) = rest.first().filter(|it| it.row.tree != TreeId::EVENTS) {
             let item = if matches!(write.claim, Premise::Held) { None } else { items.next() };
             let granted = item.and_then(Item::grant).map(|(_, location)| location);
             let location = granted.or_else(|| Some(self.held.get(&write.row)?.location));
@@ -244,6 +246,7 @@ impl Transaction {
             places.push(Place { location, rows });
             rest = &rest[rows..];
         }
+        assert!(rest.iter().all(|it| it.row.tree == TreeId::EVENTS), "events come last");
         let shares_log =
             self.early.is_none() && reads.is_none() && self.may_share_log(shard, &writes);
         let committing = Committing {

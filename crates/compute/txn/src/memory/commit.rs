@@ -15,7 +15,7 @@ impl Database {
     ) -> Result<Reply, Stop> {
         (self.open(id).principal, self.open(id).companion) = (Some(writer), Some(writer));
         let (notes, intents): (Vec<_>, Vec<_>) =
-            writes.iter().cloned().partition(|it| it.row.tree == TreeId::SPILLS);
+            in_pages(writes).cloned().partition(|it| it.row.tree == TreeId::SPILLS);
         let mut decoded = Vec::new();
         for Write { row, change, claim } in &intents {
             let Change::Put(encoded) = change else { unreachable!("{change:?} in a batch") };
@@ -98,7 +98,7 @@ impl Database {
             self.move_locks(pledge.prepared, id);
             self.transactions.remove(&pledge.prepared);
         }
-        for write in &commit.writes {
+        for write in in_pages(&commit.writes) {
             let row = &write.row;
             let mode = match write.change {
                 Change::Delete => LockMode::Update,
@@ -154,7 +154,7 @@ impl Database {
             }
         }
         let resolved = self.resolve(id, commit);
-        self.install(resolved.iter().chain(&commit.writes));
+        self.install(resolved.iter().chain(in_pages(&commit.writes)));
         if let Some(TwoPhase::Pledge(pledges)) = commit.two_phase.as_deref() {
             commit.writes.iter().for_each(|write| self.unlock(id, &write.row));
             self.hold(id, &presence_key(pledges[0].prepared), Hold::Lock(LockMode::Update));
@@ -204,4 +204,8 @@ impl Database {
             versions.drain(..unseen);
         }
     }
+}
+
+fn in_pages(writes: &[Write]) -> impl Iterator<Item = &Write> {
+    writes.iter().filter(|write| write.row.tree != TreeId::EVENTS)
 }

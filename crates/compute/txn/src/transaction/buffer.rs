@@ -8,6 +8,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Edit, Edits, KeyRange, Row, Timestamp, TreeId};
 
+use super::events::Events;
 use super::uses::Uses;
 pub(super) use crate::intent::Step;
 use crate::intent::{Intent, Undone, WriterId};
@@ -33,6 +34,7 @@ pub(super) struct Buffer {
     marks: BTreeMap<(usize, u8), Step>,
     /// The edits of versions that were increments and are now whole rows, by their steps.
     resolved: Vec<(Step, Edits)>,
+    pub events: Events,
     next_step: Step,
     /// Of keys and rows in all kept versions.
     written_bytes: usize,
@@ -130,6 +132,7 @@ impl Slot {
     fn stays_in_memory(&self, kept: KeptLocks) -> bool {
         let is_kept = match kept {
             KeptLocks::None => false,
+            KeptLocks::AndWrites => true,
             KeptLocks::KeyShares => self.only_shares_key(),
             KeptLocks::All => self.mode.is_some() && self.newest().is_none(),
         };
@@ -202,6 +205,8 @@ pub(super) enum KeptLocks {
     None,
     KeyShares,
     All,
+    /// Every slot stays.
+    AndWrites,
 }
 
 impl Buffer {
@@ -220,7 +225,7 @@ impl Buffer {
     }
 
     pub fn written_bytes(&self) -> usize {
-        self.written_bytes
+        self.written_bytes + self.events.size_bytes()
     }
 
     pub fn slots(&self) -> &[Slot] {
@@ -345,6 +350,7 @@ impl Buffer {
 
     /// Replaces the slot's additions with what they make of the row that was `found`. For the newest that is `sum`.
     pub fn resolve_increment(&mut self, position: usize, found: &Row, sum: Row) {
+        self.events.resolve(&self.slots[position].row, found);
         let (mut step, mut change) = (0, Change::Put(sum));
         self.edit(position, |slot| {
             let (newest, older) = slot.versions.split_last_mut().expect("it was an increment");
@@ -434,7 +440,7 @@ impl Buffer {
     #[inline]
     pub fn footprint(&self) -> usize {
         let overhead = self.slots.len() * (size_of::<Slot>() + size_of::<(RowKey, usize)>());
-        overhead + self.written_bytes + self.remembered_bytes
+        overhead + self.written_bytes() + self.remembered_bytes
     }
 
     /// Takes out the slots that can become intents, in key order, and drops those that stand for nothing. Also returns where

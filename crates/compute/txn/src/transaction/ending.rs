@@ -93,11 +93,13 @@ impl Transaction {
         }
         // A lock of one that has spilled may have returned a row of its own.
         let edits = if state.has_spilled { Vec::new() } else { state.buffer.take_edits() };
+        let events = state.buffer.events.to_blocks();
         let (mut writes, required) = match is_tentative {
             true => state.buffer.clone().into_commit(),
             false => std::mem::take(&mut state.buffer).into_commit(),
         };
         writes.extend(state.spill.as_ref().map(|spill| spill.outcome()));
+        writes.extend(events);
         if writes.is_empty()
             && required.is_empty()
             && !holds_locks

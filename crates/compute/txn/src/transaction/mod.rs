@@ -11,6 +11,7 @@ mod checks;
 mod doubt;
 mod draws;
 mod ending;
+mod events;
 mod following;
 mod gate;
 mod guess;
@@ -44,6 +45,7 @@ use attempt::Attempt;
 use buffer::Buffer;
 pub use doubt::Doubt;
 pub use draws::DrawingHabit;
+pub use events::{EventBlock, RecordedEvent};
 pub use gate::{Gate, Source, Verified};
 pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
@@ -234,7 +236,7 @@ impl Transaction {
         self.request(Request::Attach(attachment.into())).await.map(drop)
     }
 
-    /// Of keys and rows, spilled or not.
+    /// Of keys, rows and events, spilled or not.
     pub fn written_bytes(&self) -> usize {
         let state = self.state();
         state.buffer.written_bytes() + state.spill.as_ref().map_or(0, |it| it.written_bytes())
@@ -349,7 +351,7 @@ impl Transaction {
     }
 
     /// For a key that it has locked: the row that it has put there, if there was no committed one.
-    pub fn inserted_row(&self, row: &RowKey) -> Option<tidepool_base::Row> {
+    fn inserted_row(&self, row: &RowKey) -> Option<tidepool_base::Row> {
         match self.state().buffer.find(row).filter(|slot| !slot.had_row)?.newest()? {
             (_, tidepool_base::Change::Put(written)) => Some(written.clone()),
             _ => None,

@@ -163,6 +163,7 @@ impl Transaction {
             {
                 positions = (0..buffer.slots().len()).collect();
             }
+            buffer.events.undo(step);
             unlocked.extend(positions.into_iter().filter_map(|it| buffer.undo(it, step)));
             while let Some((_, position, before)) = savepoints.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = buffer.slot(position);

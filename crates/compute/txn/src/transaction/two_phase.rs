@@ -7,8 +7,9 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{Change, Increment, TransactionId, mark, planted};
+use tidepool_base::{Change, Increment, TransactionId, TreeId, mark, planted};
 
+use super::events::empty_block;
 use super::spill::scan;
 use super::{Result, Transaction};
 use crate::intent::WriterId;
@@ -23,7 +24,7 @@ pub async fn list_prepared(engine: &Rc<dyn Engine>) -> Result<Vec<(String, Headi
     let (mut rest, mut all) = (Some(Heading::all_keys()), Vec::new());
     while let Some(range) = rest {
         let rows;
-        (rows, rest) = scan(engine, tidepool_base::TreeId::PREPARED, range).await?;
+        (rows, rest) = scan(engine, TreeId::PREPARED, range).await?;
         all.extend(rows.iter().filter_map(|(key, row)| {
             Some((
                 String::from_utf8_lossy(Heading::name_in(key)?).into_owned(),
@@ -83,9 +84,12 @@ impl Transaction {
 
     /// Takes the locks that a commit would have claimed, such as those of index entries, and returns the writes.
     async fn lock_all_writes(&self) -> Result<Vec<(RowKey, Change)>> {
+        let events = self.usable_state()?.buffer.events.to_blocks();
         let (mut writes, required) = std::mem::take(&mut self.usable_state()?.buffer).into_commit();
         assert!(required.is_empty(), "all premises are verified");
         writes.extend(self.state().spill.as_ref().map(|spill| spill.outcome()));
+        // By that the change feed tells it from one that was prepared before format 12, and could record no events.
+        writes.extend(events.into_iter().chain([empty_block()]));
         let lock = |Write { row, change, claim }: &Write| match (claim, change) {
             (Premise::Held | Premise::Mark, _) => None,
             (_, Change::Delete) => Some((row.clone(), LockMode::Update, claim.clone())),
@@ -125,7 +129,8 @@ impl Transaction {
         mark!(prepared_transaction_has_spilled, has_spilled);
         self.state().has_spilled = has_spilled;
 
-        let claimed = |(row, change)| match change {
+        let claimed = |(row, change): (RowKey, Change)| match change {
+            _ if row.tree == TreeId::EVENTS => Write { row, change, claim: Premise::Held },
             // The amount is reserved already. This only lets the claim overlap with others' reservations.
             Change::Edit(_) => Write { row, change, claim: Premise::escrow(Increment::default()) },
             _ => Write { row, change, claim: Premise::Any },

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Key, Row, TreeId};
 use tidepool_catalog::{
-    Catalog, FEED_LOCK, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
+    Catalog, FeedEvent, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
 };
 use tidepool_query::TableLayout;
 use tidepool_txn::{EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
@@ -115,6 +115,11 @@ impl Loader {
         self.private.is_some()
     }
 
+    /// If so, every row must be pushed, which records its event.
+    pub async fn is_followed(&self, ddl: &Ddl<'_>) -> Result<bool> {
+        Ok(ddl.session.followed(&ddl.transaction, &self.table).await?.is_some())
+    }
+
     /// For a private load. Writes all that it has, and returns the trees that others may then add rows to.
     pub async fn trees_for_workers(&mut self, ddl: &Ddl<'_>) -> Result<Vec<TreeId>> {
         let filler = self.private.as_mut().expect("it is private");
@@ -129,10 +134,6 @@ impl Loader {
     /// For a row that has had its defaults from [`Self::layout`].
     pub async fn push_whole(&mut self, ddl: &mut Ddl<'_>, values: &mut [Value]) -> Result<()> {
         ddl.transaction.breathe().await?;
-        if self.rows == 0 {
-            // As in PostgreSQL, a new slot waits for a load, and so does not begin with all of it to send.
-            ddl.transaction.enter(FEED_LOCK).await?;
-        }
         self.layout.validate(ddl.host, values).await?;
         let key = self.table.key_of(values)?.map_or_else(|| ddl.session.new_row_key(), Ok)?;
         let runs = &mut self.runs.0;
@@ -144,6 +145,9 @@ impl Loader {
                 })
                 .await?
             }
+        }
+        if let Some(followed) = ddl.session.followed(&ddl.transaction, &self.table).await? {
+            followed.record(&ddl.transaction, &self.table, None, Some(values))?;
         }
         self.rows += 1;
         let entries = self.rows * self.runs.0.len() as u64;
@@ -162,7 +166,7 @@ impl Loader {
     async fn go_private(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         let is_in_use = self.table.materialized.is_none()
             && ddl.session.refuse_if_in_use(self.table.id).is_err();
-        if is_in_use || ddl.session.is_followed(&ddl.transaction, &self.table).await? {
+        if is_in_use || self.is_followed(ddl).await? {
             return self.stay_ordinary(ddl).await;
         }
         // A REFRESH has its view in use, and so could not close it again.
@@ -190,13 +194,8 @@ impl Loader {
             (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
             return self.write_with_locks(ddl).await;
         }
-        // It may have been published since the load began.
-        if ddl.session.is_followed(&ddl.transaction, &old).await? {
-            return self.stay_ordinary(ddl).await;
-        }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
-            ddl.session.note_renewal(&ddl.transaction, vec![Table::clone(&old)], None).await?;
             ddl.renew_trees(&mut filler.table)?;
             // Their entries are copied as they are.
             filler.table.old_indexes.clone_from(&old.old_indexes);
@@ -223,7 +222,7 @@ impl Loader {
         Ok(())
     }
 
-    /// Neither the change feed nor a cursor could tell a private tree's new rows from its old ones.
+    /// Neither a cursor nor a subscriber's first copy could tell a private tree's new rows from its old ones.
     async fn stay_ordinary(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
         self.checks_parents_last = self.layout.refers_to_itself();
@@ -299,6 +298,13 @@ impl Loader {
         let now = ddl.table(self.table.id)?;
         if !self.fits(ddl, &now) {
             return Err(altered_concurrently(&now));
+        }
+        // A slot may have been made between the two.
+        if let Some(followed) = ddl.session.followed(&ddl.transaction, &now).await? {
+            for (_, row) in self.runs.0[0].sorted() {
+                ddl.transaction.breathe().await?;
+                followed.record_event(&ddl.transaction, &FeedEvent::Insert(row.into()))?;
+            }
         }
         self.table = now;
         Ok(())

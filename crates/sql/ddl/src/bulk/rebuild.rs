@@ -57,7 +57,10 @@ impl Ddl<'_> {
             self.session.put(table);
             return Ok(());
         }
-        self.session.note_renewal(&self.transaction, vec![old.clone()], None).await?;
+        // A new slot waits for it, since the table could not be copied at an earlier snapshot.
+        if old.may_be_published() {
+            self.session.feed_scope(&self.transaction).await?;
+        }
         self.host.debug(format_args!("rewriting table \"{}\"", table.name));
         let layout = self.layout_for_rewriting(&table, &conversion)?;
         self.fill_trees((old, table), layout, Recipe::Rows(conversion), None).await

@@ -348,7 +348,11 @@ impl CopyIn {
 
     /// Stores a record, or has a worker do so.
     async fn take_in(&mut self, ddl: &mut Ddl<'_>, record: &[u8]) -> Result<()> {
-        if record.len() > LONGEST_RECORD_BYTES {
+        let is_followed = match &self.destination {
+            Destination::Loader(loader) if loader.is_private() => loader.is_followed(ddl).await?,
+            _ => false,
+        };
+        if is_followed || record.len() > LONGEST_RECORD_BYTES {
             Box::pin(self.take_back_chunks(ddl)).await?;
         }
         let Some(chunks) = &mut self.chunks else {
@@ -358,6 +362,7 @@ impl CopyIn {
             if let (Destination::Loader(loader), None, 1..) =
                 (&mut self.destination, &self.chunks, self.teams_left)
                 && loader.is_private()
+                && !is_followed
             {
                 let trees = Box::pin(loader.trees_for_workers(ddl)).await?;
                 let brief =

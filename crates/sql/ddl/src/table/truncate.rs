@@ -41,12 +41,12 @@ impl Ddl<'_> {
             }
             self.fire_truncate_triggers(id, true).await?;
         }
-        let old: Result<_> = tables.iter().map(|&id| Ok(Table::clone(&*self.table(id)?))).collect();
+        let old: Result<Vec<_>> = tables.iter().map(|&id| self.table(id)).collect();
         let truncation = Truncation {
             cascades: cascades(statement.behavior()),
             restarts_sequences: statement.restart_seqs,
         };
-        self.session.note_renewal(&self.transaction, old?, Some(truncation)).await?;
+        self.session.record_truncation(&self.transaction, &old?, truncation).await?;
         for &id in &tables {
             let mut table = Table::clone(&*self.table(id)?);
             self.renew_trees(&mut table)?;

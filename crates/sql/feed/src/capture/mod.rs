@@ -1,21 +1,19 @@
 //! The capture: from the cluster's commits to the stream. One node runs it, for all slots.
 
-mod images;
-mod order;
 mod output;
-mod tables;
+mod unrecorded;
 mod window;
 
 use serde::{Deserialize, Serialize};
 use std::rc::Rc;
 
 use tidepool_base::{Change, Row, Timestamp, TreeId};
-use tidepool_catalog::{Errand, FeedKey, FeedState, ReplayedCatalogs};
+use tidepool_catalog::{Errand, FeedKey, FeedState, ReplayedCatalogs, begin_recording};
 use tidepool_txn::{Engine, Premise, RowKey, Write};
 use tidepool_types::Result;
 
 use self::output::Output;
-use self::tables::Tables;
+use self::unrecorded::Tables;
 use crate::segments::{put, read_all};
 
 /// A step that has this much to store does so before it goes on.
@@ -75,6 +73,8 @@ impl Parcel {
 
 /// After any error it must be loaded again.
 pub struct Capture {
+    /// Whether it has passed the mark of [`begin_recording`].
+    has_recording_begun: bool,
     tables: Tables,
     output: Output,
 }
@@ -88,6 +88,7 @@ impl Capture {
         if state.scopes.is_empty() {
             return Ok(None);
         }
+        begin_recording(Errand::begin(engine)?).await?;
         let Some(through) = state.through else {
             // The logs were held before the state could be read, so nothing above a new snapshot has gone.
             let (through, revision) = (Some(errand.snapshot().await?), state.revision + 1);
@@ -99,7 +100,12 @@ impl Capture {
             Tables::new(ReplayedCatalogs::load(&errand, through).await?, state.scopes.clone());
         let segments = read_all(&errand, FeedKey::Segment, snapshot).await?;
         let spills = read_all(&errand, FeedKey::Spill, snapshot).await?;
-        Ok(Some(Capture { tables, output: Output::new(state, segments, spills) }))
+        let mark = errand.read(FeedKey::Recording.of(&[]), Some(through)).await?;
+        Ok(Some(Capture {
+            has_recording_begun: mark.is_some(),
+            tables,
+            output: Output::new(state, segments, spills),
+        }))
     }
 
     /// As it was last stored.
@@ -107,13 +113,30 @@ impl Capture {
         &self.output.state
     }
 
+    /// Whether a commit has the events of all that it owes the feed. One from before format 12 has none, and may have been
+    /// prepared then and finished now.
+    fn is_recorded(&self, commit: &[LoggedChange]) -> bool {
+        let ((_, first, change), (_, last, _)) = (&commit[0], &commit[commit.len() - 1]);
+        let was_prepared = first.tree == TreeId::PREPARED && *change == Change::Delete;
+        self.has_recording_begun && (!was_prepared || last.tree == TreeId::EVENTS)
+    }
+
     /// Adds the commits since the last step to the stream.
     pub async fn step(&mut self, cluster: &impl Cluster) -> Result<()> {
         let after = self.state().through.expect("it has been started");
         let (through, writes) = cluster.commits_after(after).await?;
         let mut rest = &writes[..];
-        while !rest.is_empty() {
-            let taken = self.take_window(cluster, rest).await?;
+        while let Some(first) = commits_in(rest).next() {
+            let is_mark = |write: &LoggedChange| FeedKey::Recording.has(&write.1);
+            self.has_recording_begun |= is_mark(&first[0]);
+            let taken = if self.is_recorded(first) {
+                self.take_window(cluster, rest).await?
+            } else if self.has_recording_begun {
+                self.take_unrecorded(cluster, first).await?
+            } else {
+                let mark = rest.iter().position(is_mark).unwrap_or(rest.len());
+                self.take_unrecorded(cluster, &rest[..mark]).await?
+            };
             let (last, ..) = rest[taken - 1];
             rest = &rest[taken..];
             if !rest.is_empty() && self.output.unstored_bytes() > MOST_UNSTORED_BYTES {
@@ -125,4 +148,8 @@ impl Capture {
         }
         Ok(())
     }
+}
+
+fn commits_in(writes: &[LoggedChange]) -> impl Iterator<Item = &[LoggedChange]> {
+    writes.chunk_by(|one, next| one.0 == next.0)
 }

@@ -4,19 +4,18 @@
 //! a step or none. The first lists any new tree as empty, so that a failure leaks none.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::btree_map::Entry::Vacant;
 
 use rustc_hash::FxHashMap;
 use tidepool_base::{Change, Field, Row, Timestamp, TreeId};
 use tidepool_catalog::{FeedRow, FeedState};
-use tidepool_txn::intent::{Intent, WriterId};
-use tidepool_txn::{EngineError, RowKey};
+use tidepool_txn::intent::{Intent, Step, Undone, WriterId};
+use tidepool_txn::{EngineError, EventBlock, RowKey};
 use tidepool_types::Result;
 
-use super::tables::Followed;
-use super::{Cluster, Parcel};
+use super::{Cluster, LoggedChange, Parcel};
 use crate::Lsn;
-use crate::record::{Begin, Bytes, Chunk, Entry, LEAST_WIDTH, Record, append, compress};
+use crate::record::{Begin, Bytes, Chunk, Entry, LEAST_WIDTH, Record, append, compress, damaged};
 use crate::segments::{Segment, Spill};
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -33,6 +32,7 @@ pub(super) struct Output {
     segment: Option<Segment>,
     spills: BTreeMap<WriterId, Spill>,
     chunk: OpenChunk,
+    unstored_bytes: usize,
     /// These four are not stored yet.
     chunks: Vec<Row>,
     announcements: Vec<(RowKey, Change)>,
@@ -44,9 +44,9 @@ pub(super) struct Output {
 struct OpenChunk {
     start: Lsn,
     restart: Lsn,
-    tables: Vec<Arc<Followed>>,
-    /// By the address of one of `tables`.
-    numbers: FxHashMap<usize, u32>,
+    /// The descriptions of its tables, and the number of each.
+    tables: Vec<u8>,
+    numbers: FxHashMap<Vec<u8>, u32>,
     records: Vec<u8>,
 }
 
@@ -64,6 +64,7 @@ impl Output {
             spills: open.map(|it| (it.writer, it)).collect(),
             state,
             chunk: OpenChunk::default(),
+            unstored_bytes: 0,
             chunks: Vec::new(),
             announcements: Vec::new(),
             spilled_chunks: Vec::new(),
@@ -72,15 +73,14 @@ impl Output {
     }
 
     pub fn unstored_bytes(&self) -> usize {
-        let spilled = self.spilled_chunks.iter().map(|it| size_bytes(&it.1));
-        self.chunks.iter().map(|row| row.len()).chain(spilled).sum()
+        self.unstored_bytes
     }
 
     pub fn add_transaction(
         &mut self,
         timestamp: Timestamp,
         time: i64,
-        records: Vec<Record<'_, &Arc<Followed>>>,
+        records: Vec<Record<'_, &[u8]>>,
     ) {
         if records.is_empty() {
             return;
@@ -94,14 +94,15 @@ impl Output {
                 (*start, *restart) = (self.position, began);
             }
             self.position.0 += record.width();
-            let number = |table: &Arc<Followed>| {
-                *numbers.entry(Arc::as_ptr(table).addr()).or_insert_with(|| {
-                    tables.push(table.clone());
-                    tables.len() as u32 - 1
+            let number = |table: &[u8]| {
+                numbers.get(table).copied().unwrap_or_else(|| {
+                    append(&Bytes(table), tables);
+                    numbers.insert(table.to_vec(), numbers.len() as u32);
+                    numbers.len() as u32 - 1
                 })
             };
             append(&record.map_tables(number), records);
-            if records.len() >= CHUNK_BYTES {
+            if records.len() + tables.len() >= CHUNK_BYTES {
                 self.close_chunk();
             }
         }
@@ -112,14 +113,48 @@ impl Output {
             self.chunk;
         if !records.is_empty() {
             let mut contents = Vec::with_capacity(records.len() + 1024);
-            append(&Vec::from_iter(tables.iter().map(|it| Bytes(it.description()))), &mut contents);
+            append(&numbers.len(), &mut contents);
+            contents.append(tables);
             contents.append(records);
-            self.chunks.push(Chunk { start, restart, compressed: &compress(&contents) }.to_row());
-            tables.clear();
+            let row = Chunk { start, restart, compressed: &compress(&contents) }.to_row();
+            self.unstored_bytes += row.len();
+            self.chunks.push(row);
             numbers.clear();
         }
     }
 
+    fn open_spill(&mut self, cluster: &impl Cluster, writer: WriterId) -> Result<()> {
+        if let Vacant(place) = self.spills.entry(writer) {
+            let (tree, since) = (cluster.new_tree()?, self.position);
+            let blank =
+                Spill { tree, writer, since, until: None, parts: BTreeMap::new(), stored_bytes: 0 };
+            self.announcements.push((blank.key(), Change::Put(blank.to_row())));
+            place.insert(blank);
+        }
+        Ok(())
+    }
+
+    /// Keeps a block of spilled events, as it was logged.
+    pub fn add_block(
+        &mut self,
+        cluster: &impl Cluster,
+        writer: WriterId,
+        first: Step,
+        block: &Row,
+    ) -> Result<()> {
+        self.open_spill(cluster, writer)?;
+        let spill = self.spills.get_mut(&writer).expect("it was just made");
+        let length = EventBlock::from_row(block).ok_or_else(damaged)?.length;
+        spill.parts.entry(TreeId::EVENTS).or_default().bytes += length as u64;
+        spill.stored_bytes += block.len() as u64;
+        self.unstored_bytes += block.len();
+        let key = RowKey { tree: spill.tree, key: Spill::block_key(first) };
+        self.spilled_chunks.push((key, Change::Put(block.clone())));
+        self.conclusions.insert(spill.key(), Change::Put(spill.to_row()));
+        Ok(())
+    }
+
+    /// Keeps intents of a transaction that has recorded no events.
     pub fn add_run(
         &mut self,
         cluster: &impl Cluster,
@@ -128,13 +163,7 @@ impl Output {
         is_unnamed: bool,
         entries: &[Entry<'_>],
     ) -> Result<()> {
-        if !self.spills.contains_key(&writer) {
-            let (tree, since) = (cluster.new_tree()?, self.position);
-            let blank =
-                Spill { tree, writer, since, until: None, parts: BTreeMap::new(), stored_bytes: 0 };
-            self.announcements.push((blank.key(), Change::Put(blank.to_row())));
-            self.spills.insert(writer, blank);
-        }
+        self.open_spill(cluster, writer)?;
         let spill = self.spills.get_mut(&writer).expect("it was just made");
         let (part, mut contents, mut number) =
             (spill.parts.entry(source).or_default(), Vec::new(), 0);
@@ -152,6 +181,7 @@ impl Output {
                     Field::Bytes(&compress(&contents)),
                 ]);
                 spill.stored_bytes += row.len() as u64;
+                self.unstored_bytes += row.len();
                 self.spilled_chunks.push((
                     Spill::chunk_key(spill.tree, source, part.runs, number),
                     Change::Put(row),
@@ -166,8 +196,14 @@ impl Output {
         Ok(())
     }
 
-    pub fn take_spill(&mut self, writer: WriterId) -> Option<Spill> {
-        self.spills.remove(&writer)
+    /// That of the writer whose outcome this commit has, if any.
+    pub fn take_ended_spill(&mut self, commit: &[LoggedChange]) -> Option<(Spill, Undone)> {
+        commit.iter().find_map(|(_, row, change)| {
+            let (writer, Change::Put(undone)) = (WriterId::of_outcome_key(row)?, change) else {
+                return None;
+            };
+            Some((self.spills.remove(&writer)?, Undone::decode(undone)))
+        })
     }
 
     /// It may go once every slot has come this far, or at once if no record refers to it.
@@ -184,6 +220,7 @@ impl Output {
     /// Stores all that has been added, which is every commit through this one.
     pub async fn store(&mut self, cluster: &impl Cluster, through: Timestamp) -> Result<()> {
         self.close_chunk();
+        self.unstored_bytes = 0;
         let mut chunks = std::mem::take(&mut self.spilled_chunks);
         if !self.chunks.is_empty() {
             let mut segment = self.growing_segment(cluster)?;

@@ -4,6 +4,7 @@ mod merge;
 mod messages;
 mod options;
 mod pgoutput;
+mod playback;
 mod shown;
 mod test_decoding;
 
@@ -11,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tidepool_base::Row;
+use tidepool_base::{KeyRange, Row, TreeId};
 use tidepool_catalog::{Event, Truncation, Viewer};
 use tidepool_txn::RowKey;
 use tidepool_types::{Context, Encoding, Result, Styles, TimeZone, bail};
@@ -19,6 +20,7 @@ use tidepool_types::{Context, Encoding, Result, Styles, TimeZone, bail};
 use self::merge::Merge;
 pub use self::messages::{Message, Messages};
 pub use self::options::Options;
+use self::playback::{Playback, Played};
 use self::shown::Shown;
 pub(crate) use self::shown::with_room_for_filters;
 use crate::record::{Bytes, Chunk, LEAST_WIDTH, Record, Unpacked, damaged};
@@ -43,6 +45,8 @@ pub(crate) enum Need {
     /// The stream's next.
     Chunks,
     Rows(Vec<RowKey>),
+    /// The first rows of a range.
+    Blocks(TreeId, KeyRange),
     /// Only for the messages to be taken.
     Room,
     /// It has reached a limit.
@@ -149,6 +153,7 @@ pub(crate) struct Decoder {
     finished: Lsn,
     pub last_commit_time: i64,
     merge: Option<Merge>,
+    playback: Option<Playback>,
     earlier_messages: u64,
 }
 
@@ -170,6 +175,7 @@ impl Decoder {
             finished: start,
             last_commit_time: 0,
             merge: None,
+            playback: None,
             earlier_messages: 0,
         }
     }
@@ -181,9 +187,10 @@ impl Decoder {
 
     /// Goes on, given what it last needed.
     pub fn run(&mut self, rows: Vec<Row>) -> Result<(Messages, Need)> {
-        match &mut self.merge {
-            Some(merge) => merge.supply(rows)?,
-            None => self.chunks.extend(rows),
+        match (&mut self.merge, &mut self.playback) {
+            (Some(merge), _) => merge.supply(rows)?,
+            (_, Some(playback)) if playback.is_starved() => playback.supply(rows),
+            _ => self.chunks.extend(rows),
         }
         let Presentation { ref time_zone, styles, encoding, clock, .. } = self.presentation;
         let context = Context {
@@ -212,8 +219,21 @@ impl Decoder {
                 self.merge = None;
             }
             Ok(None)
+        } else if let Some(played) = self.playback.as_mut().map_or(Ok(None), Playback::next)? {
+            let (position, event) = match played {
+                Played::Event(position, event) => (position, event),
+                Played::Starved(need) => return Ok(Some(need)),
+            };
+            let record = event.to_record()?.map_tables(|description| self.shown(description));
+            self.take_record(record, position, context)
         } else if !self.records.is_used_up() {
-            self.take_record(context)
+            let (mut records, position) = (std::mem::take(&mut self.records), self.position);
+            let shown = |number: u32| self.tables.get(number as usize).cloned().ok_or_else(damaged);
+            let record = records.take::<Record<'_>>()?.map_tables(shown);
+            self.position.0 += record.width();
+            let need = self.take_record(record, position, context);
+            self.records = records;
+            need
         } else if let Some(row) = self.chunks.pop_front() {
             self.open(Chunk::from_row(&row)?).map(|()| None)
         } else {
@@ -222,28 +242,35 @@ impl Decoder {
     }
 
     fn open(&mut self, chunk: Chunk<'_>) -> Result<()> {
-        (self.records, self.position) = (Unpacked::new(chunk.compressed)?, chunk.start);
+        let mut records = Unpacked::new(chunk.compressed)?;
         self.tables.clear();
-        if self.known_tables.len() > MOST_KNOWN_TABLES {
-            self.known_tables.clear();
+        for Bytes(description) in records.take::<Vec<_>>()? {
+            let shown = self.shown(description)?;
+            self.tables.push(shown);
         }
-        for Bytes(description) in self.records.take::<Vec<_>>()? {
-            if !self.known_tables.contains_key(description) {
-                let relation = postcard::from_bytes(description).map_err(|_| damaged())?;
-                let shown = Shown::new(relation, &self.options, &self.presentation.viewer)?;
-                self.known_tables.insert(description.to_vec(), shown.map(Arc::new));
-            }
-            self.tables.push(self.known_tables[description].clone());
-        }
+        (self.records, self.position) = (records, chunk.start);
         Ok(())
     }
 
-    fn take_record(&mut self, context: &Context) -> Result<Option<Need>> {
-        let (record, position, emitter) =
-            (self.records.take::<Record<'_>>()?, self.position, &mut self.emitter);
-        self.position.0 += record.width();
-        let shown =
-            |number: u32| self.tables.get(number as usize).map(Option::as_ref).ok_or_else(damaged);
+    fn shown(&mut self, description: &[u8]) -> Result<Option<Arc<Shown>>> {
+        if let Some(known) = self.known_tables.get(description) {
+            return Ok(known.clone());
+        } else if self.known_tables.len() > MOST_KNOWN_TABLES {
+            self.known_tables.clear();
+        }
+        let relation = postcard::from_bytes(description).map_err(|_| damaged())?;
+        let shown = Shown::new(relation, &self.options, &self.presentation.viewer)?.map(Arc::new);
+        self.known_tables.insert(description.to_vec(), shown.clone());
+        Ok(shown)
+    }
+
+    fn take_record(
+        &mut self,
+        record: Record<'_, Result<Option<Arc<Shown>>>>,
+        position: Lsn,
+        context: &Context,
+    ) -> Result<Option<Need>> {
+        let emitter = &mut self.emitter;
         match (record, emitter.transaction) {
             (Record::Begin(begin), _) => {
                 let commit = Lsn(position.0 + begin.width);
@@ -262,14 +289,11 @@ impl Decoder {
                     (_, Some(Bytes(new))) => RowChange::Insert(new),
                     (old, None) => RowChange::Delete(old.ok_or_else(damaged)?),
                 };
-                shown(table)?
-                    .map_or(Ok(()), |table| emitter.change(position, table, change, context))?;
+                table?.map_or(Ok(()), |table| emitter.change(position, &table, change, context))?;
             }
-            (Record::Truncate(numbers, how), _) => {
-                let mut tables = numbers
-                    .into_iter()
-                    .filter_map(|it| shown(it).transpose())
-                    .collect::<Result<Vec<_>>>()?;
+            (Record::Truncate(all, how), _) => {
+                let all = all.into_iter().collect::<Result<Vec<_>>>()?;
+                let mut tables = Vec::from_iter(all.iter().flatten());
                 tables.retain(|table| {
                     table.publishes(Event::Truncate) && !table.is_shown_as_ancestor()
                 });
@@ -298,11 +322,16 @@ impl Decoder {
                 }
             }
             (Record::Spilled(table, spilled), _) => {
-                self.merge =
-                    shown(table)?.map(|table| Merge::new(table.clone(), *spilled, position))
+                self.merge = table?.map(|table| Merge::new(table, *spilled, position))
+            }
+            (Record::Recording { tree, undone }, _) => {
+                self.playback = Some(Playback::new(tree, undone))
+            }
+            (Record::Play { below, .. }, _) => {
+                self.playback.as_mut().ok_or_else(damaged)?.play(below, position)
             }
             (Record::Gap(table), _) => {
-                if let Some(table) = shown(table)? {
+                if let Some(table) = table? {
                     let name = &table.own_name().name;
                     bail!(
                         OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -315,7 +344,7 @@ impl Decoder {
                     emitter.go_to(transaction.end())?;
                     emitter.format.commit(&mut emitter.out, &transaction, context)?;
                 }
-                self.last_commit_time = transaction.time;
+                (self.last_commit_time, self.playback) = (transaction.time, None);
                 (emitter.transaction, self.finished) = (None, transaction.end());
                 if self
                     .options

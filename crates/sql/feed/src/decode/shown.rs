@@ -3,16 +3,15 @@
 use std::rc::Rc;
 use std::sync::OnceLock;
 
-use tidepool_catalog::{Access, Event, Table, Viewer};
+use tidepool_catalog::{Access, Event, FeedName, FeedRelation, FeedRoute, Table, Viewer};
 use tidepool_query::{Environment, Expression, Purpose};
 use tidepool_types::{Context, Result, Type, bail};
 
 use super::{Options, RowChange};
 use crate::Plugin;
-use crate::relation::{Name, Relation, Route};
 
 pub(super) struct Shown {
-    pub relation: Relation,
+    pub relation: FeedRelation,
     /// Which of its line it appears as.
     height: usize,
     /// By column.
@@ -26,7 +25,11 @@ pub(super) struct Shown {
 }
 
 impl Shown {
-    pub fn new(relation: Relation, options: &Options, viewer: &Viewer) -> Result<Option<Shown>> {
+    pub fn new(
+        relation: FeedRelation,
+        options: &Options,
+        viewer: &Viewer,
+    ) -> Result<Option<Shown>> {
         if relation.database != viewer.catalog.own_database() {
             return Ok(None);
         }
@@ -56,7 +59,7 @@ impl Shown {
         let mut lists = Vec::from_iter(topmost().map(|route| sent_columns(&relation, route)));
         lists.dedup();
         let Ok([is_sent]) = <[_; 1]>::try_from(lists) else {
-            let Name { schema, name, .. } = &relation.line[height];
+            let FeedName { schema, name, .. } = &relation.line[height];
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "cannot use different column lists for table \"{schema}.{name}\" in different publications"
@@ -83,11 +86,11 @@ impl Shown {
         Ok(Some(Shown { relation, height, is_sent, filters, description: OnceLock::new(), table }))
     }
 
-    pub fn own_name(&self) -> &Name {
+    pub fn own_name(&self) -> &FeedName {
         &self.relation.line[0]
     }
 
-    pub fn shown_name(&self) -> &Name {
+    pub fn shown_name(&self) -> &FeedName {
         &self.relation.line[self.height]
     }
 
@@ -140,7 +143,7 @@ impl Shown {
     }
 }
 
-fn sent_columns(relation: &Relation, route: &Route) -> Vec<bool> {
+fn sent_columns(relation: &FeedRelation, route: &FeedRoute) -> Vec<bool> {
     let is_listed = |at: u16| route.columns.as_ref().is_none_or(|list| list.contains(&at));
     (0..)
         .zip(&relation.columns)

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use tidepool_base::Fields;
-use tidepool_catalog::Truncation;
+use tidepool_catalog::{FeedAttribute, FeedName, Truncation};
 use tidepool_types::{Context, Result, Type, Value, quote_identifier};
 
 use super::shown::Shown;
 use super::{Format, Messages, Options, RowChange, Transaction};
-use crate::relation::{Attribute, Name};
 
 pub(super) struct TestDecoding {
     shows_ids: bool,
@@ -33,13 +32,14 @@ fn add(out: &mut Messages, line: impl AsRef<[u8]>) -> Result<()> {
 }
 
 fn name_of(table: &Shown) -> String {
-    let Name { schema, name, .. } = table.own_name();
+    let FeedName { schema, name, .. } = table.own_name();
     format!("{}.{}", quote_identifier(schema), quote_identifier(name))
 }
 
 fn row_text(table: &Shown, row: &[u8], is_old: bool, context: &Context) -> Result<String> {
     let (mut fields, mut text) = (Fields::of(row), String::new());
-    for (at, Attribute { column, type_id, type_name, .. }) in (0..).zip(&table.relation.columns) {
+    for (at, FeedAttribute { column, type_id, type_name, .. }) in (0..).zip(&table.relation.columns)
+    {
         let value = column.decode(fields.next())?;
         if column.dropped
             || is_old && (value.is_null() || !table.own_name().identity_columns.contains(&at))

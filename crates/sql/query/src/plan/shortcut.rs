@@ -16,7 +16,7 @@ use crate::node::{
     Action, JoinKind, JoinMethod, Kind, Lock, LockTarget, Modify, Node, OnlyRow, PartitionScan,
     Program,
 };
-use crate::{Host, TableLayout, TableWriter};
+use crate::{Event, Host, TableLayout, TableWriter};
 
 /// A whole statement that writes one row and returns nothing.
 #[derive(Debug)]
@@ -84,6 +84,8 @@ impl Shortcut {
                         increments,
                     });
                 }
+                // The operators will refuse it, if there is a row.
+                modify.layout.check_replica_identity(Event::Update).ok()?;
                 let (row, plan) =
                     (lock.only_row.clone().filter(|it| it.is_alone)?, lock.forecast.clone()?);
                 let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
@@ -134,7 +136,15 @@ impl Shortcut {
                 let inputs = Inputs::new(&[], parameters, host.context());
                 match locate(table, row, &inputs, transaction).await {
                     Ok(Location::At(row)) => {
-                        Ok(transaction.increment(&row, increment, *is_deferred).await?)
+                        match host.catalog_session().followed(transaction, table).await? {
+                            Some(it) => {
+                                Box::pin(it.increment(transaction, &row, increment, *is_deferred))
+                                    .await
+                            }
+                            None => {
+                                Ok(transaction.increment(&row, increment, *is_deferred).await?)
+                            }
+                        }
                     }
                     Err(error) if error.engine.is_some() => Err(error),
                     _ => Ok(false),

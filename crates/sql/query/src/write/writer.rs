@@ -436,12 +436,6 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, old)).await?;
         }
-        if departure == Departure::Deleted
-            && self.layout.table.may_be_published()
-            && let Some(row) = host.transaction().inserted_row(&at)
-        {
-            Box::pin(host.catalog_session().note_transient(host.transaction(), &at, row)).await?;
-        }
         departure.write(host.transaction(), &self.layout.table, &at)?;
         let indexes = &self.layout.table.indexes;
         for index in (0..indexes.len()).filter(|&at| indexes[at].upkeep != Upkeep::Nothing) {
@@ -559,6 +553,10 @@ impl TableWriter {
         new: Option<&[Value]>,
     ) -> Result<()> {
         self.layout.check_replica_identity(event)?;
+        let (transaction, table) = (host.transaction(), &self.layout.table);
+        if let Some(followed) = host.catalog_session().followed(transaction, table).await? {
+            followed.record(transaction, table, old, new)?;
+        }
         if !self.layout.table.exclusions.is_empty() {
             Box::pin(self.layout.keep_exclusions(host, old, new)).await?;
         }

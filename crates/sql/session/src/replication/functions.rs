@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidepool_base::Row;
-use tidepool_catalog::FeedNote;
+use tidepool_catalog::FeedEvent;
 use tidepool_feed::{HeldSlot, Lsn, Message, Options, Plugin, current_position, stored_position};
 use tidepool_query::{Host, HostFunction};
 use tidepool_txn::{Isolation, Transaction};
@@ -145,8 +145,8 @@ impl Session {
             false => Transaction::begin(self.engine().clone(), Isolation::ReadCommitted)?,
         };
         if self.catalog.feed_scope(&transaction).await?.is_some() {
-            FeedNote::Message { database, is_transactional, prefix, content }
-                .write(&transaction)?;
+            FeedEvent::Message { database, is_transactional, prefix, content }
+                .record(&transaction)?;
         }
         let position = stored_position(self.engine()).await?;
         if !is_transactional {

@@ -177,7 +177,6 @@ impl Session {
         let definition =
             NewSlot { name: name.to_owned(), plugin, database, is_temporary, limit_bytes };
         let slot = HeldSlot::create(self.engine(), definition, self.login.process_id).await?;
-        self.catalog.forget_feed_scope();
         let earliest = slot.await_earlier_writers(transaction).await?;
 
         let reader = match snapshot {

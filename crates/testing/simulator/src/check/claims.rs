@@ -174,6 +174,7 @@ fn may_fail(guard: &Guard, row: &Row, certain: &[Edit], optional: &[Edit]) -> bo
         Guard::AtMost { column, units } => {
             extreme(column, i128::max).is_none_or(|most| most > units)
         }
+        Guard::NoWiderThan { .. } => !guard.holds(row),
         Guard::Equals { column, ref value } => {
             row.fields().nth(column.into()) != value.fields().next()
         }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use tidepool_base::Incarnation;
 use tidepool_base::storage::LogIndex;
-use tidepool_node::LoggedWrites;
+use tidepool_node::{LoggedWrite, LoggedWrites};
 
 use crate::check::{Verdict, require};
 use crate::history::Record;
@@ -15,7 +15,9 @@ const WRITES_SAMPLED_PER_TRIM: usize = 3;
 
 fn records(entry: &Bytes) -> Vec<Record> {
     let mut records: Vec<Record> = Vec::new();
-    for write in LoggedWrites::of(entry.clone()) {
+    let is_event = |write: &LoggedWrite| write.row.tree == tidepool_base::TreeId::EVENTS;
+    // Events are meant for no page.
+    for write in LoggedWrites::of(entry.clone()).filter(|it| !it.as_ref().is_ok_and(is_event)) {
         let write = write.expect("a log entry is well formed");
         let transaction = write.transaction;
         if records.last().is_none_or(|last| last.transaction != transaction) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidepool_testbed::RawClient;
+use tidepool_testbed::{PASSWORD, RawClient, eventually};
 
 use crate::snapshots::{clients, run, value};
 use crate::start;
@@ -37,15 +37,14 @@ fn send_rows(loader: &mut RawClient, ids: std::ops::Range<u32>) {
     loader.send();
 }
 
-fn begin_load(loader: &mut RawClient) {
-    run(loader, &format!("BEGIN; CREATE TABLE t {COLUMNS}"));
-    assert_eq!(loader.query("COPY t FROM STDIN").send().receive().unwrap().0, b'G');
-    send_rows(loader, 0..10);
+fn begin_load(loader: &mut RawClient, table: &str) {
+    run(loader, &format!("BEGIN; CREATE TABLE {table} {COLUMNS}"));
+    assert_eq!(loader.query(&format!("COPY {table} FROM STDIN")).send().receive().unwrap().0, b'G');
 }
 
-fn finish_load(loader: &mut RawClient) {
-    send_rows(loader, 10..20_000);
-    assert_eq!(loader.message(b'c', &[]).lines(), ["COPY 20000"]);
+fn finish_load(loader: &mut RawClient, ids: std::ops::Range<u32>) {
+    send_rows(loader, ids.clone());
+    assert_eq!(loader.message(b'c', &[]).lines(), [format!("COPY {}", ids.end)]);
 }
 
 #[test]
@@ -73,21 +72,26 @@ fn an_outbox_needs_no_publication_and_works_beside_a_batch() {
     check(&format!("{event}; {batch}"), &[came, went, updated]);
     check(
         "INSERT INTO outbox SELECT id FROM t; DELETE FROM outbox WHERE id > 0",
-        &["outbox: INSERT 1", "outbox: DELETE 1"].repeat(3000),
+        &["outbox: INSERT 3000", "outbox: DELETE 3000"],
     );
-    check(&format!("{spilled}; {event}"), &[came, went, updated]);
+    check(
+        "INSERT INTO outbox SELECT n, repeat('e', 100) FROM generate_series(1, 40000) n; DELETE FROM outbox WHERE id > 0",
+        &["outbox: INSERT 40000", "outbox: DELETE 40000"],
+    );
+    check(&format!("{spilled}; {event}"), &[updated, came, went]);
     check(
         &format!("{spilled}; {}", event.replace(';', &format!("; {batch};"))),
-        &[came, went, updated],
+        &[updated, came, updated, went],
     );
 
-    // A row that was there before is no event, and one that stays follows the events with its key.
+    // The key has a row before the transaction, or after it.
     let removal = |id| {
         format!("UPDATE outbox SET note = '' WHERE id = {id}; DELETE FROM outbox WHERE id = {id}")
     };
-    check(&removal(-1), &[went]);
-    check(&format!("{spilled}; {}", removal(-2)), &[went, updated]);
+    check(&removal(-1), &["outbox: UPDATE 1", went]);
+    check(&format!("{spilled}; {}", removal(-2)), &[updated, "outbox: UPDATE 1", went]);
     check(&format!("{event}; INSERT INTO outbox VALUES (1)"), &[came, went, came]);
+    check(&format!("DELETE FROM outbox; {event}"), &[went, came, went]);
 }
 
 #[test]
@@ -121,28 +125,103 @@ fn a_large_write_is_sent_if_its_own_transaction_publishes_the_table() {
 }
 
 #[test]
-fn a_load_that_began_before_its_publication_is_sent() {
+fn a_load_is_sent_from_the_moment_of_its_publication() {
     let cluster = start("--nodes 3");
     let [mut client, mut loader, ..] = clients(&cluster);
     make_slot(&mut client, "pgoutput");
-    begin_load(&mut loader);
-    run(&mut client, "CREATE PUBLICATION p FOR ALL TABLES");
-    finish_load(&mut loader);
-    run(&mut loader, "COMMIT");
-    assert_eq!(published(&mut client), [('I', 20_000)].into());
+    // The second has begun to fill private trees by then.
+    for early in [10, 30_000] {
+        begin_load(&mut loader, "t");
+        send_rows(&mut loader, 0..early);
+        let is_waiting = format!(
+            "SELECT count(*) FROM pg_stat_progress_copy WHERE bytes_processed >= {early} * 100"
+        );
+        eventually("the load is under way", || {
+            early == 10 || value(&mut client, &is_waiting) == "1"
+        });
+        run(&mut client, "CREATE PUBLICATION p FOR ALL TABLES");
+        finish_load(&mut loader, early..early + 20_000);
+        run(&mut loader, "COMMIT");
+        let sent = published(&mut client)[&'I'];
+        assert!((20_000..=20_000 + early as usize).contains(&sent), "{sent} after {early}");
+        run(&mut client, "DROP PUBLICATION p; DROP TABLE t");
+    }
 }
 
 #[test]
-fn a_publication_waits_for_a_load_that_the_feed_could_not_show() {
+fn a_change_is_sent_only_if_its_table_is_published_when_it_is_made() {
     let cluster = start("--nodes 3");
-    let [mut client, mut loader, ..] = clients(&cluster);
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        &format!(
+            "CREATE TABLE root {COLUMNS} PARTITION BY RANGE (id);
+             CREATE PUBLICATION p FOR TABLE root WHERE (id > 0) WITH (publish_via_partition_root)"
+        ),
+    );
     make_slot(&mut client, "pgoutput");
-    begin_load(&mut loader);
-    finish_load(&mut loader);
-    client.query("CREATE PUBLICATION p FOR ALL TABLES").send();
+    for count in [100, 20_000] {
+        begin_load(&mut client, "t");
+        finish_load(&mut client, 0..count);
+        run(
+            &mut client,
+            "ALTER TABLE root ATTACH PARTITION t DEFAULT; UPDATE t SET note = '' WHERE id = 1;
+             ALTER TABLE root ALTER note TYPE text USING note || '.'; ALTER TABLE root RENAME id TO number;
+             DELETE FROM t WHERE number = 2; ALTER TABLE root RENAME number TO id;
+             ALTER TABLE root DETACH PARTITION t; DELETE FROM t; COMMIT; DROP TABLE t",
+        );
+        assert_eq!(published(&mut client), [('U', 1), ('D', 1)].into());
+    }
+}
+
+#[test]
+fn loads_and_publications_of_other_tables_do_not_wait_for_each_other() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut one, mut other] = clients(&cluster);
+    make_slot(&mut client, "pgoutput");
+    for (loader, table) in [(&mut one, "a"), (&mut other, "b")] {
+        begin_load(loader, table);
+        finish_load(loader, 0..20_000);
+    }
+    run(&mut one, "SET lock_timeout = '10s'; CREATE PUBLICATION of_a FOR TABLE a");
+    run(&mut other, "SET lock_timeout = '10s'; CREATE PUBLICATION of_b FOR TABLE b; COMMIT");
+    run(&mut one, "COMMIT");
+}
+
+#[test]
+fn an_increment_of_a_partition_needs_a_replica_identity() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE root (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+         CREATE TABLE fit PARTITION OF root FOR VALUES IN (1); CREATE TABLE unfit PARTITION OF root FOR VALUES IN (2);
+         ALTER TABLE unfit REPLICA IDENTITY NOTHING; INSERT INTO root VALUES (1, 0), (2, 0); CREATE PUBLICATION p FOR TABLE root",
+    );
+    for (id, answer) in [(1, "UPDATE 1"), (2, "ERROR 55000")] {
+        let increment = format!("UPDATE root SET n = n + 1 WHERE id = {id}");
+        assert_eq!(client.query(&increment).lines(), [answer]);
+    }
+}
+
+#[test]
+fn a_new_slot_waits_for_the_writers_of_its_own_database() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut writer, ..] = clients(&cluster);
+    run(&mut client, "CREATE DATABASE other");
+    let parameters = [("user", "tidepool"), ("database", "other")];
+    let mut stranger = RawClient::log_in_with(cluster.port(1), PASSWORD, &parameters).unwrap();
+    run(&mut stranger, "SELECT pg_create_logical_replication_slot('first', 'pgoutput')");
+    for writer in [&mut writer, &mut stranger] {
+        run(writer, &format!("CREATE TABLE t {COLUMNS}"));
+        run(writer, "BEGIN; INSERT INTO t VALUES (1)");
+    }
+    client.query("SELECT FROM pg_create_logical_replication_slot('s', 'test_decoding')").send();
     assert!(client.is_silent_for(Duration::from_millis(500)));
-    run(&mut loader, "COMMIT");
-    assert_eq!(client.lines(), ["CREATE PUBLICATION"]);
+    run(&mut writer, "INSERT INTO t VALUES (2); COMMIT");
+    assert_eq!(client.lines().last().unwrap(), "SELECT 1");
+    run(&mut writer, "DELETE FROM t");
+    assert_eq!(runs(&mut client), ["t: DELETE 2"]);
 }
 
 #[test]

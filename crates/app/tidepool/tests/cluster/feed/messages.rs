@@ -48,7 +48,7 @@ fn publications_and_slots_are_kept_refused_and_dumped_as_by_postgresql() {
 }
 
 /// Without positions, times and ids. Each change comes with the description of its table that was then in force.
-fn pgoutput(client: &mut Client, options: &str) -> Vec<String> {
+pub fn pgoutput(client: &mut Client, options: &str) -> Vec<String> {
     let sql = format!(
         "SELECT data FROM pg_logical_slot_peek_binary_changes('bytes', NULL, NULL, 'proto_version', '1', {options})"
     );
@@ -112,7 +112,12 @@ fn both_plugins_send_what_postgresql_sends() {
         all
     });
     assert!(expected[1].len() > 80 && expected[2].is_empty());
-    for (number, (expected, found)) in expected.iter().zip(&found).enumerate() {
+    assert_same(&expected, &found);
+}
+
+/// Each list is one reading of a slot.
+pub fn assert_same(expected: &[Vec<String>], found: &[Vec<String>]) {
+    for (number, (expected, found)) in expected.iter().zip(found).enumerate() {
         let same = expected.iter().zip(found).take_while(|(theirs, ours)| theirs == ours).count();
         let near = |all: &[String]| all[same..all.len().min(same + 4)].to_vec();
         assert_eq!(near(found), near(expected), "in reading {number}, from message {same} on");

@@ -1,12 +1,15 @@
 //! The change feed.
 
+mod bounds;
 mod clients;
 mod decoding;
 mod faults;
+mod generated;
 mod losses;
 mod messages;
 mod slots;
 mod subscriber;
+mod upgrade;
 
 use tidepool_testbed::{Cluster, PASSWORD, RawClient};
 

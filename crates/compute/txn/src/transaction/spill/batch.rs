@@ -72,6 +72,21 @@ impl Batches {
         }
     }
 
+    pub fn add_events(&mut self, writer: WriterId, blocks: Vec<Write>, notes: &mut Notes) {
+        let mut blocks = blocks.into_iter().peekable();
+        while blocks.peek().is_some() {
+            let (mut writes, mut bytes) = (Vec::from_iter(notes.introduce(writer)), 0);
+            let (keys, opens_tree) = (FxHashSet::default(), !writes.is_empty());
+            while let Some(block) = blocks.next_if(|_| bytes < BATCH_BYTES) {
+                bytes += if let Change::Put(row) = &block.change { row.len() } else { 0 };
+                writes.push(block);
+            }
+            let waits = self.in_flight.back().is_some_and(|last| last.opens_tree);
+            self.in_flight.push_back(Batch { keys, waits, opens_tree, writes, carrier: None });
+            self.made += 1;
+        }
+    }
+
     /// Drops those that have landed, and sends those that may go. One that fails has lost locks, and so the writer has.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Result<()> {
         loop {

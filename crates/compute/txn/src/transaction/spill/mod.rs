@@ -98,11 +98,6 @@ impl Transaction {
         self.state().has_spilled
     }
 
-    /// Whether it works for another, and so commits nothing that does not spill.
-    pub fn is_delegate(&self) -> bool {
-        self.state().spill.as_ref().is_some_and(|spill| spill.delegate.is_some())
-    }
-
     #[inline]
     pub(super) fn is_spill_due(&self) -> bool {
         let state = self.state();
@@ -117,9 +112,10 @@ impl Transaction {
 
     /// Makes room. This moves slots, so no caller may be holding a position.
     pub(super) async fn relieve(&self) -> Result<()> {
-        // An owner's inquiry waits for a writer that is committing, so that one must wait for no validation.
-        if self.isolation() == Isolation::Serializable {
-            self.state().allowance = Allowance::of(usize::MAX);
+        if self.state().has_nothing_to_spill() {
+            let State { buffer, allowance, .. } = &mut *self.state();
+            allowance.due_at = buffer.footprint() + BATCH_BYTES.min(allowance.memory_bytes);
+            allowance.urgent_at = allowance.due_at;
             return Ok(());
         } else if self.state().spill.is_none() {
             self.begin_spilling().await?;
@@ -159,7 +155,8 @@ impl Transaction {
     /// Turns all slots that can be into intents, in the background.
     fn send_batches(&self) -> Result<()> {
         {
-            let State { buffer, savepoints, spill, allowance, .. } = &mut *self.usable_state()?;
+            let State { buffer, savepoints, spill, allowance, isolation, .. } =
+                &mut *self.usable_state()?;
             let (spill, before) = (spill.as_mut().expect("it is spilling"), buffer.written_bytes());
             spill.delegate.as_ref().map_or(Ok(()), |it| it.check(buffer.now()))?;
             let is_crowded =
@@ -167,6 +164,8 @@ impl Transaction {
             let kept = match spill.delegate {
                 // An intent that writes nothing has no step, so it could not be withdrawn with its piece.
                 Some(_) => KeptLocks::All,
+                // An owner's inquiry waits for a writer that is committing, so that one must wait for no validation.
+                None if *isolation == Isolation::Serializable => KeptLocks::AndWrites,
                 None if is_crowded => KeptLocks::None,
                 None => KeptLocks::KeyShares,
             };
@@ -181,6 +180,7 @@ impl Transaction {
                 }
             }
             savepoints.follow_slots(moved);
+            let events = buffer.events.spill(spill.writer, spill.through);
             spill.written_bytes += before - buffer.written_bytes();
             spill.through = buffer.now();
             for (slot, _) in &slots {
@@ -193,6 +193,7 @@ impl Transaction {
                 extent.first_write = extent.first_write.min(slot.first_step().unwrap_or(Step::MAX));
             }
             spill.batches.add(spill.writer, slots, &mut spill.notes);
+            spill.batches.add_events(spill.writer, events, &mut spill.notes);
         }
         self.nudge_batches()
     }
@@ -251,6 +252,15 @@ impl Transaction {
     pub(super) async fn finish_spilling(&self) -> Result<()> {
         self.send_batches()?;
         self.wait_for_batches(0).await
+    }
+}
+
+impl State {
+    /// A SERIALIZABLE transaction spills only events.
+    fn has_nothing_to_spill(&self) -> bool {
+        self.isolation == Isolation::Serializable
+            && self.spill.is_none()
+            && self.buffer.events.size_bytes() < self.allowance.memory_bytes
     }
 }
 

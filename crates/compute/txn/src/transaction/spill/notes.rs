@@ -29,12 +29,21 @@ pub struct Notes {
     /// For each tree that has a note, the keys that have been spilled since.
     unnoted: BTreeMap<TreeId, Option<KeyRange>>,
     unnoted_rows: usize,
+    is_introduced: bool,
 }
 
 impl Notes {
     /// Keeps a delegate's notes apart from those of all others.
     pub fn skip_to(&mut self, number: u64) {
         self.count = number;
+    }
+
+    /// A note about no tree, if the writer has no other. One that has spilled only events needs an outcome too.
+    pub fn introduce(&mut self, writer: WriterId) -> Option<Write> {
+        (self.unnoted.is_empty() && !std::mem::replace(&mut self.is_introduced, true)).then(|| {
+            let row = RowKey { tree: TreeId::SPILLS, key: writer.outcome_key().key.successor() };
+            Write { row, change: Change::Put(Default::default()), claim: Premise::Any }
+        })
     }
 
     /// Adds the notes that are due to a batch. Returns whether one is its tree's first.

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 
+use tidepool_catalog::FollowedTables;
 use tidepool_txn::{Delegation, PieceId, Transaction};
 use tidepool_types::Result;
 
@@ -10,9 +12,9 @@ use super::super::run::Run;
 use super::piece::Piece;
 use super::suitability::{program_for_workers, trees_in_use, with_present_partitions};
 use super::worker::{Done, Outcome, PIECES, WITHDRAWAL};
-use crate::Host;
 use crate::node::{Modify, Node};
 use crate::workers::{Job, Team, decode, encode};
+use crate::{Host, TableLayout};
 
 /// One that is landing, one to work on, and the next.
 const PIECES_PER_WORKER: usize = 3;
@@ -26,6 +28,9 @@ pub struct Crew {
     delegation: Delegation,
     team: Rc<Team>,
     transaction: Transaction,
+    layout: Arc<TableLayout>,
+    /// The tables for which the workers record events.
+    followed: FollowedTables,
     /// In order.
     open: VecDeque<Dealt>,
     /// How many pieces each worker has yet to report on.
@@ -71,8 +76,11 @@ impl Crew {
         {
             return Ok(None);
         }
-        let (brief, count) =
-            ((program, &run.parameters, mandate), host.parallelism().workers.min(MOST_WORKERS));
+        let followed = followed_in(&layout, host).await?;
+        let (brief, count) = (
+            (program, &run.parameters, mandate, &followed),
+            host.parallelism().workers.min(MOST_WORKERS),
+        );
         let Some(team) = Team::hire(host, run.view(), Job::Write, &brief, count).await? else {
             return Ok(None);
         };
@@ -83,11 +91,18 @@ impl Crew {
             delegation,
             team,
             transaction,
+            layout,
+            followed,
             open,
             loads,
             accepted: 0,
             has_failed: false,
         }))
+    }
+
+    /// A publication or a slot may have come or gone since it was hired.
+    pub async fn records_what_is_followed(&self, host: &dyn Host) -> Result<bool> {
+        Ok(followed_in(&self.layout, host).await? == self.followed)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -166,4 +181,9 @@ impl Crew {
         while !team.is_finished() && team.wait().await.is_ok() {}
         open.into_iter().map(|it| it.piece).collect()
     }
+}
+
+async fn followed_in(layout: &Arc<TableLayout>, host: &dyn Host) -> Result<FollowedTables> {
+    let tables = layout.leaves.values().chain([layout]).map(|it| &*it.table);
+    host.catalog_session().followed_among(host.transaction(), tables).await
 }

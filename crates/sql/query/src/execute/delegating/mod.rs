@@ -136,6 +136,10 @@ impl<'p> Delegating<'p> {
                 }
                 continue;
             };
+            if !crew.records_what_is_followed(host).await? {
+                self.take_back().await;
+                continue;
+            }
             while let Some(piece) = self
                 .waiting
                 .pop_front_if(|it| crew.has_room() && it.size_bytes() <= LARGEST_SENT_BYTES)
@@ -173,12 +177,9 @@ impl<'p> Delegating<'p> {
         while self.ending.is_none() && !is_enough(self) {
             self.read_piece(run, host).await;
         }
-        let may_delete =
-            !matches!(self.modify.action, Action::Insert { .. } | Action::Update { .. });
         if self.own_turns == 0
             && is_enough(self)
             && self.waiting[0].size_bytes() <= LARGEST_SENT_BYTES
-            && !host.catalog_session().must_write_alone(host.transaction(), may_delete).await?
         {
             if host.parallelism().is_forced || host.post_office().is_some_and(|it| !it.is_busy()) {
                 self.crew = Crew::hire(self.node, self.modify, run, host).await?;

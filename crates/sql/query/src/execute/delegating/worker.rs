@@ -35,7 +35,9 @@ pub struct Done {
 
 /// A worker's part in [`crate::workers::Job::Write`]. It goes on until it is dismissed or withdrawn.
 pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Result<()> {
-    let (program, parameters, mandate): (Program, Vec<Value>, Mandate) = decode_brief(brief)?;
+    let (program, parameters, mandate, followed): (Program, Vec<Value>, Mandate, _) =
+        decode_brief(brief)?;
+    host.catalog_session().follow_as_told(followed);
     let only_inserts = matches!(&program.root.kind, Kind::Modify(it) if matches!(it.action, Action::Insert { conflict: None, .. }));
     let (transaction, mut run) = (host.transaction().clone(), Run::new(&program, host));
     run.begin(transaction.take_mandate(mandate).await?, host);

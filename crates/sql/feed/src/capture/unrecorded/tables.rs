@@ -4,28 +4,26 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use rustc_hash::FxHashMap;
-use tidepool_base::{Change, Fields, TreeId};
+use tidepool_base::{Fields, TreeId};
 use tidepool_catalog::{
-    Catalog, FeedNote, ObjectId, ReplayedCatalogs, ReplicaIdentity, Scope, Table, listed_tree,
+    Catalog, FeedRelation, OBJECTS, ObjectId, ReplayedCatalogs, ReplicaIdentity, Scope, Table,
 };
 use tidepool_types::Result;
 
 use super::LoggedChange;
-use crate::relation::Relation;
+use super::note::FeedNote;
 
 #[derive(Clone)]
-pub(super) enum Role {
+pub(in crate::capture) enum Role {
     Rows(Arc<Followed>),
     /// A unique index of the followed table that has this tree.
     Unique(TreeId),
-    /// The rows of another table in a database with a slot. Its intents are kept, since it may be followed by their commit.
-    Unfollowed,
     Other,
 }
 
 /// A table whose changes go into the stream.
 #[derive(Clone)]
-pub(super) struct Followed {
+pub(in crate::capture) struct Followed {
     catalog: Arc<Catalog>,
     pub table: Arc<Table>,
     identity: Vec<u16>,
@@ -35,10 +33,9 @@ pub(super) struct Followed {
 }
 
 impl Followed {
-    /// Its encoded [`Relation`].
+    /// Its encoded [`FeedRelation`].
     pub fn description(&self) -> &[u8] {
-        let describe = || postcard::to_stdvec(&Relation::of(&self.catalog, &self.table));
-        self.description.get_or_init(|| describe().expect("it is plain data"))
+        self.description.get_or_init(|| FeedRelation::describe(&self.catalog, &self.table))
     }
 
     /// Whether a subscriber could not find an updated row by its new values.
@@ -60,12 +57,7 @@ fn differ_in(columns: &[u16], old: &[u8], new: &[u8]) -> bool {
 /// A tree that is missing has no name in any committed catalog.
 pub(super) type Roles = FxHashMap<TreeId, Role>;
 
-/// Whether only the tree's intents are taken in, and not its ordinary writes or the entries of its indexes.
-pub(super) fn may_come_to_be_followed(roles: &Roles, tree: TreeId) -> bool {
-    matches!(roles.get(&tree), None | Some(Role::Unfollowed))
-}
-
-pub(super) struct Tables {
+pub(in crate::capture) struct Tables {
     catalogs: ReplayedCatalogs,
     scopes: BTreeMap<ObjectId, Scope>,
     pub roles: Roles,
@@ -88,9 +80,6 @@ impl Tables {
 
     fn add_roles(&self, roles: &mut Roles, catalog: &Arc<Catalog>, table: &Arc<Table>) {
         let scope = self.scopes.get(&catalog.own_database());
-        if scope.is_some() && table.materialized.is_none() {
-            roles.entry(table.tree).or_insert(Role::Unfollowed);
-        }
         table.trees().for_each(|tree| _ = roles.entry(tree).or_insert(Role::Other));
         if scope.is_some_and(|scope| scope.has(catalog, table)) {
             let followed = Followed {
@@ -106,19 +95,22 @@ impl Tables {
         }
     }
 
-    /// Follows a commit that changes definitions, and returns the roles for that commit's own writes: the new ones, those of
+    /// If a commit changes definitions, follows it, and returns the roles for its own writes: the new ones, those of
     /// the trees that it has replaced, and the old ones of tables that it has taken out of the feed.
     pub fn follow(
         &mut self,
         commit: &[LoggedChange],
         notes: &[(usize, FeedNote)],
-    ) -> Result<Roles> {
+    ) -> Result<Option<Roles>> {
+        if commit.iter().all(|it| it.1.tree != OBJECTS) {
+            return Ok(None);
+        }
         self.catalogs.apply(commit.iter().map(|(_, row, change)| (row, change)))?;
         let mut own = self.present_roles();
         let before = std::mem::replace(&mut self.roles, own.clone());
         for (&tree, old) in &before {
             match (own.get(&tree), old) {
-                (Some(Role::Other | Role::Unfollowed), _) | (None, Role::Unique(_)) => {
+                (Some(Role::Other), _) | (None, Role::Unique(_)) => {
                     _ = own.insert(tree, old.clone())
                 }
                 _ => {}
@@ -146,24 +138,6 @@ impl Tables {
                 Arc::make_mut(now).unwatched = unwatched;
             }
         }
-        Ok(own)
+        Ok(Some(own))
     }
-}
-
-/// The tables to which a commit gives a tree that was filled in private, with no note that its rows are the old ones.
-pub(super) fn unexplained<'a>(
-    roles: &'a Roles,
-    commit: &'a [LoggedChange],
-    notes: &'a [(usize, FeedNote)],
-) -> impl Iterator<Item = &'a Arc<Followed>> {
-    let unlisted = commit
-        .iter()
-        .filter(|(_, row, change)| row.tree == TreeId::GARBAGE && *change == Change::Delete);
-    unlisted.filter_map(|(_, row, _)| {
-        let Role::Rows(followed) = roles.get(&listed_tree(&row.key)?)? else { return None };
-        let explains = |(_, note): &(usize, FeedNote)| {
-            matches!(note, FeedNote::Renewal { tables, truncation: None, .. } if tables.iter().any(|it| it.id == followed.table.id))
-        };
-        (!notes.iter().any(explains)).then_some(followed)
-    })
 }

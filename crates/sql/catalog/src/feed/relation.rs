@@ -1,25 +1,24 @@
 //! A table as the stream describes it: all that its changes will need, however long after the table has gone.
 
 use serde::{Deserialize, Serialize};
-use tidepool_catalog::{
-    Catalog, Column, ColumnDefault, ObjectId, ReplicaIdentity, StoredSql, Table,
-};
+
+use crate::{Catalog, Column, ColumnDefault, ObjectId, ReplicaIdentity, StoredSql, Table};
 
 /// PostgreSQL's clients know the types below this.
 const FIRST_UNKNOWN_TYPE: u32 = 10_000;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Relation {
+pub struct FeedRelation {
     pub database: ObjectId,
     /// The table and then its ancestors.
-    pub line: Vec<Name>,
+    pub line: Vec<FeedName>,
     /// With the dropped ones.
-    pub columns: Vec<Attribute>,
-    pub routes: Vec<Route>,
+    pub columns: Vec<FeedAttribute>,
+    pub routes: Vec<FeedRoute>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Name {
+pub struct FeedName {
     pub id: ObjectId,
     pub schema: String,
     pub name: String,
@@ -28,7 +27,7 @@ pub(crate) struct Name {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Attribute {
+pub struct FeedAttribute {
     #[serde(with = "tidepool_types::stored_form")]
     pub column: Column,
     pub is_generated: bool,
@@ -39,9 +38,9 @@ pub(crate) struct Attribute {
     pub type_schema: Option<String>,
 }
 
-/// See [`tidepool_catalog::Route`].
+/// See [`crate::Route`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Route {
+pub struct FeedRoute {
     pub publication: String,
     pub publishes: [bool; 4],
     pub height: usize,
@@ -49,42 +48,50 @@ pub(crate) struct Route {
     pub filter: Option<StoredSql>,
 }
 
-impl Relation {
-    pub fn of(catalog: &Catalog, table: &Table) -> Relation {
-        let name = |table: &Table| Name {
+impl FeedRelation {
+    pub fn describe(catalog: &Catalog, table: &Table) -> Vec<u8> {
+        crate::stored::encode(&FeedRelation::of(catalog, table))
+    }
+
+    fn of(catalog: &Catalog, table: &Table) -> FeedRelation {
+        let name = |table: &Table| FeedName {
             id: table.id,
             schema: catalog.name_of(table.schema).to_owned(),
             name: table.name.clone(),
             identity: table.annotations.replica_identity,
             identity_columns: table.identity_columns().unwrap_or_default(),
         };
-        let route = |route: tidepool_catalog::Route<'_>| Route {
+        let route = |route: crate::Route<'_>| FeedRoute {
             publication: route.publication.name.clone(),
             publishes: route.publication.publishes,
             height: route.height,
             columns: route.listing.and_then(|it| it.columns.clone()),
             filter: route.listing.and_then(|it| it.filter.clone()),
         };
-        Relation {
+        FeedRelation {
             database: catalog.own_database(),
             line: [table]
                 .into_iter()
                 .chain(catalog.ancestors_of(table.id).map(|it| &**it))
                 .map(name)
                 .collect(),
-            columns: table.columns.iter().map(|column| Attribute::of(catalog, column)).collect(),
+            columns: table
+                .columns
+                .iter()
+                .map(|column| FeedAttribute::of(catalog, column))
+                .collect(),
             routes: catalog.routes_of(table).map(route).collect(),
         }
     }
 }
 
-impl Attribute {
-    fn of(catalog: &Catalog, column: &Column) -> Attribute {
+impl FeedAttribute {
+    fn of(catalog: &Catalog, column: &Column) -> FeedAttribute {
         let of = &column.data_type;
         let type_id = column.domain.map_or(of.oid(), |domain| domain.0);
         let schema = catalog.source_of(of).and_then(|id| catalog.object(id)?.schema());
         let schema = schema.map_or("", |id| catalog.name_of(id));
-        Attribute {
+        FeedAttribute {
             column: Column {
                 default: None,
                 domain: None,

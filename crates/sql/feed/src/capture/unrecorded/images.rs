@@ -44,7 +44,7 @@ impl<'a> Images<'a> {
             for write @ (_, row, change) in commit {
                 let intent = intent_of(change).and_then(|it| Intent::decode(it));
                 let matters = match (roles.get(&row.tree), intent) {
-                    (Some(Role::Other), _) | (None | Some(Role::Unfollowed), None) => false,
+                    (Some(Role::Other), _) | (None, None) => false,
                     (_, Some(intent)) => !intent.versions.is_empty(),
                     (Some(Role::Rows(_)), None) => mark_of(write, last).is_none(),
                     // A value can pass from one row to another only if both are written.

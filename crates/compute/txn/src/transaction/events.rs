@@ -1,0 +1,257 @@
+//! A transaction's *events*: what it has done, in order, for the change feed. They go into its log records and into no page.
+//!
+//! Each has a step, so it is undone as a write is, also once it has been spilled or if a delegate has made it. They are
+//! logged in *blocks*, as writes to [`TreeId::EVENTS`].
+//!
+//! ```text
+//! key   = first step, and for a block that is spilled its writer (8 bytes each)
+//! row   = length, is it compressed, event*
+//! event = step (null | subject | number of an earlier subject) body (null | incremented row)
+//! ```
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tidepool_base::{Change, Edits, Field, Fields, Guard, Increment, Key, Row, TreeId};
+
+use super::{Increments, Result, Transaction};
+use crate::intent::{Step, WriterId};
+use crate::{LockMode, Premise, RowKey, Write};
+
+const BLOCK_BYTES: usize = 256 << 10;
+const LEAST_COMPRESSED_BYTES: usize = 8 << 10;
+const FASTEST_COMPRESSION: i32 = 1;
+/// The feed makes a whole row of each increment, which takes only a few bytes of the log. A wider row is logged, or nothing
+/// would keep its writers to the pace at which the feed can store it.
+const WIDEST_UNLOGGED_BYTES: u32 = 4 << 10;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct RecordedEvent {
+    pub step: Step,
+    /// What many events have in common. A block has it once.
+    pub subject: Option<Arc<[u8]>>,
+    pub body: Vec<u8>,
+    /// For an increment whose row the transaction has locked since: the row that it was added to.
+    pub incremented: Option<Row>,
+}
+
+impl RecordedEvent {
+    fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.body.len() + self.incremented.as_ref().map_or(0, |row| row.len())
+    }
+}
+
+/// Those that are in memory, in the order of their steps.
+#[derive(Clone, Default)]
+pub(super) struct Events {
+    ready: Vec<RecordedEvent>,
+    /// Of the increments whose rows are not known. Like those, they don't spill.
+    waiting: BTreeMap<Step, RecordedEvent>,
+    /// Of those, and of some that were undone.
+    steps_by_row: FxHashMap<RowKey, SmallVec<[Step; 1]>>,
+    /// Of the increments that have become rows.
+    resolved: BTreeMap<Step, RecordedEvent>,
+    bytes: usize,
+}
+
+impl Transaction {
+    pub fn record(&self, subject: Option<Arc<[u8]>>, body: Vec<u8>) -> Result<()> {
+        let buffer = &mut self.usable_state()?.buffer;
+        let event = RecordedEvent { step: buffer.take_step(), subject, body, incremented: None };
+        buffer.events.bytes += event.size_bytes();
+        buffer.events.ready.push(event);
+        buffer.check_size()
+    }
+
+    /// [`Self::increment`], with its event. A wide row is locked too, so that the event has it.
+    ///
+    /// `body` is given all that the transaction had added to the row before, and all that it has now.
+    pub async fn increment_and_record(
+        &self,
+        row: &RowKey,
+        increment: Increment,
+        is_declared: bool,
+        subject: Arc<[u8]>,
+        body: impl FnOnce(Edits, Edits) -> Vec<u8>,
+    ) -> Result<bool> {
+        let added = || match self.state().buffer.find(row)?.newest()? {
+            (step, Change::Edit(edits)) => Some((*step, edits.clone())),
+            _ => None,
+        };
+        let (earlier, mut if_narrow) = (added().unwrap_or_default().1, increment.clone());
+        if_narrow.guards.push(Guard::NoWiderThan { bytes: WIDEST_UNLOGGED_BYTES });
+        let is_narrow = self.increment(row, if_narrow, is_declared).await?;
+        // Deferred reservations overlap, so each would wait for the other's to become a lock.
+        let is_deferred = is_declared || self.state().increments == Increments::Deferred;
+        if !is_narrow && (is_deferred || !self.increment(row, increment, false).await?) {
+            return Ok(false);
+        }
+        {
+            let (step, all) = added().expect("the row was just incremented");
+            let (subject, body) = (Some(subject), body(earlier, all));
+            let event = RecordedEvent { step, subject, body, incremented: None };
+            self.usable_state()?.buffer.events.keep_waiting(row, event);
+        }
+        if !is_narrow {
+            self.lock_newest(row, LockMode::NoKeyUpdate).await?;
+        }
+        Ok(true)
+    }
+}
+
+impl Events {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn keep_waiting(&mut self, row: &RowKey, event: RecordedEvent) {
+        let steps = self.steps_by_row.entry(row.clone()).or_default();
+        steps.retain(|step| self.waiting.contains_key(step));
+        steps.push(event.step);
+        self.bytes += event.size_bytes();
+        self.waiting.insert(event.step, event);
+    }
+
+    /// For the increments of a key, which turn out to have been added to `found`.
+    pub fn resolve(&mut self, row: &RowKey, found: &Row) {
+        let steps = self.steps_by_row.remove(row).unwrap_or_default();
+        for event in steps.iter().filter_map(|step| self.waiting.remove(step)) {
+            self.bytes += found.len();
+            self.resolved
+                .insert(event.step, RecordedEvent { incremented: Some(found.clone()), ..event });
+        }
+    }
+
+    pub fn undo(&mut self, from: Step) {
+        let ready = self.ready.drain(self.ready.partition_point(|it| it.step < from)..);
+        let increments = [&mut self.waiting, &mut self.resolved].map(|it| it.split_off(&from));
+        let undone = ready.chain(increments.into_iter().flat_map(|it| it.into_values()));
+        self.bytes -= undone.map(|it| it.size_bytes()).sum::<usize>();
+    }
+
+    /// All of them, for the commit.
+    pub fn to_blocks(&self) -> Vec<Write> {
+        if self.bytes == 0 {
+            return Vec::new();
+        }
+        blocks(self.ready.iter().chain(self.waiting.values()).chain(self.resolved.values()), None)
+    }
+
+    /// Takes out those that can spill. The last spill was at the step `through`.
+    pub fn spill(&mut self, writer: WriterId, through: Step) -> Vec<Write> {
+        let (ready, resolved) =
+            (std::mem::take(&mut self.ready), std::mem::take(&mut self.resolved));
+        self.bytes -=
+            ready.iter().chain(resolved.values()).map(|it| it.size_bytes()).sum::<usize>();
+        // A reader keeps all blocks whose steps overlap. So an event that lies among spilled ones is a block by itself.
+        let late = resolved.range(..through).flat_map(|it| blocks([it.1], Some(writer)));
+        let recent = resolved.range(through..).map(|it| it.1);
+        late.chain(blocks(ready.iter().chain(recent), Some(writer))).collect()
+    }
+}
+
+fn blocks<'a>(
+    events: impl IntoIterator<Item = &'a RecordedEvent>,
+    writer: Option<WriterId>,
+) -> Vec<Write> {
+    let mut events = Vec::from_iter(events);
+    events.sort_by_key(|event| event.step);
+    let (mut events, mut all) = (events.into_iter().peekable(), Vec::new());
+    while let Some(first) = events.peek().map(|event| event.step) {
+        let (mut contents, mut subjects) = (Row::with_capacity(1024), FxHashMap::default());
+        while let Some(event) = events.next_if(|_| contents.len() < BLOCK_BYTES) {
+            contents.push(Field::Integer(event.step as i64));
+            contents.push(event.subject.as_ref().map_or(Field::Null, |subject| {
+                let next = subjects.len() as i64;
+                match *subjects.entry(subject.as_ptr()).or_insert(next) {
+                    number if number < next => Field::Integer(number),
+                    _ => Field::Bytes(subject),
+                }
+            }));
+            contents.push(Field::Bytes(&event.body));
+            contents.push(event.incremented.as_deref().map_or(Field::Null, Field::Bytes));
+        }
+        all.push(block(first, writer, &contents));
+    }
+    all
+}
+
+pub(super) fn empty_block() -> Write {
+    block(Step::MAX, None, &[])
+}
+
+fn block(first: Step, writer: Option<WriterId>, contents: &[u8]) -> Write {
+    let compress = || zstd::bulk::compress(contents, FASTEST_COMPRESSION).ok();
+    let compressed = (contents.len() >= LEAST_COMPRESSED_BYTES).then(compress).flatten();
+    let row = Row::from_iter([
+        Field::Integer(contents.len() as i64),
+        Field::Integer(compressed.is_some().into()),
+        Field::Bytes(compressed.as_deref().unwrap_or(contents)),
+    ]);
+    let mut key = Key::from(&first.to_be_bytes()[..]);
+    writer.iter().for_each(|writer| key.extend_from_slice(&writer.0.to_be_bytes()));
+    Write {
+        row: RowKey { tree: TreeId::EVENTS, key },
+        change: Change::Put(row),
+        claim: Premise::Held,
+    }
+}
+
+/// The row of a logged block.
+pub struct EventBlock<'a> {
+    /// Before compression. It is more than the number of its events.
+    pub length: usize,
+    is_compressed: bool,
+    contents: &'a [u8],
+}
+
+impl<'a> EventBlock<'a> {
+    /// The first step of the block with this key, and its writer, if it was spilled.
+    pub fn spilled_at(key: &[u8]) -> Option<(Step, WriterId)> {
+        let ([step, writer], []) = key.as_chunks() else { return None };
+        Some((Step::from_be_bytes(*step), WriterId(u64::from_be_bytes(*writer))))
+    }
+
+    pub fn from_row(row: &'a [u8]) -> Option<EventBlock<'a>> {
+        let mut fields = Fields::of(row);
+        match (fields.next()?, fields.next()?, fields.next()?) {
+            (Field::Integer(length), Field::Integer(flag), Field::Bytes(contents)) => {
+                Some(EventBlock { length: length as usize, is_compressed: flag != 0, contents })
+            }
+            _ => None,
+        }
+    }
+
+    /// In order. `None` if it is damaged.
+    pub fn events(&self) -> Option<Vec<RecordedEvent>> {
+        let unpacked =
+            self.is_compressed.then(|| zstd::decode_all(self.contents)).transpose().ok()?;
+        let mut fields = Fields::of(unpacked.as_deref().unwrap_or(self.contents));
+        let (mut events, mut subjects) = (Vec::new(), Vec::<Arc<[u8]>>::new());
+        while let Some(first) = fields.next() {
+            let (Field::Integer(step), subject, Field::Bytes(body), row) =
+                (first, fields.next()?, fields.next()?, fields.next()?)
+            else {
+                return None;
+            };
+            let subject = match subject {
+                Field::Bytes(new) => {
+                    subjects.push(new.into());
+                    subjects.last().cloned()
+                }
+                Field::Integer(number) => Some(subjects.get(number as usize)?.clone()),
+                _ => None,
+            };
+            let incremented = if let Field::Bytes(row) = row { Some(row.into()) } else { None };
+            events.push(RecordedEvent {
+                step: step as Step,
+                subject,
+                body: body.into(),
+                incremented,
+            });
+        }
+        Some(events)
+    }
+}

@@ -1,0 +1,73 @@
+//! From what a writer has recorded to a record of the stream.
+
+use std::sync::Arc;
+
+use tidepool_base::{Edit, Row};
+use tidepool_catalog::FeedEvent;
+use tidepool_txn::intent::Step;
+use tidepool_txn::{EventBlock, RecordedEvent, RowKey};
+use tidepool_types::{Result, sql_error};
+
+use crate::record::{Bytes, Record, damaged};
+
+pub(crate) struct Event {
+    pub step: Step,
+    table: Option<Arc<[u8]>>,
+    body: FeedEvent,
+}
+
+impl Event {
+    /// In order.
+    pub fn all_in(block: &[u8]) -> Result<Vec<Event>> {
+        let decode = |RecordedEvent { step, subject, body, incremented }| {
+            let body = postcard::from_bytes(&body).map_err(|_| damaged())?;
+            let mut event = Event { step, table: subject, body };
+            incremented.map_or(Ok(()), |row| event.resolve(Some(&row))).map(|()| event)
+        };
+        let recorded = EventBlock::from_row(block).and_then(|block| block.events());
+        recorded.ok_or_else(damaged)?.into_iter().map(decode).collect()
+    }
+
+    /// For an increment: the row that it must be told, as that was just before its commit.
+    pub fn awaited_row(&self) -> Option<&RowKey> {
+        if let FeedEvent::Increment { at, .. } = &self.body { Some(at) } else { None }
+    }
+
+    /// Makes an update of an increment.
+    pub fn resolve(&mut self, found: Option<&Row>) -> Result<()> {
+        if let FeedEvent::Increment { old, new, .. } = &self.body {
+            let old = old.as_ref().map(|old| edited(found, old)).transpose()?;
+            self.body = FeedEvent::Update { old, new: edited(found, new)? };
+        }
+        Ok(())
+    }
+
+    /// Its tables are given by their descriptions.
+    pub fn to_record(&self) -> Result<Record<'_, &[u8]>> {
+        let (is_update, old, new) = match self.body {
+            FeedEvent::Insert(ref new) => (false, None, Some(new)),
+            FeedEvent::Update { ref old, ref new } => (true, old.as_ref(), Some(new)),
+            FeedEvent::Delete(ref old) => (false, Some(old), None),
+            FeedEvent::Increment { .. } => return Err(damaged()),
+            FeedEvent::Truncate(ref tables, how) => {
+                return Ok(Record::Truncate(tables.iter().map(|it| &**it).collect(), how));
+            }
+            FeedEvent::Message { database, is_transactional, ref prefix, ref content } => {
+                let content = Bytes(content);
+                return Ok(Record::Message { database, is_transactional, prefix, content });
+            }
+        };
+        let [old, new] = [old, new].map(|row| row.map(|row| Bytes(row)));
+        Ok(Record::Change {
+            table: self.table.as_deref().ok_or_else(damaged)?,
+            is_update,
+            old,
+            new,
+        })
+    }
+}
+
+pub(crate) fn edited(old: Option<&Row>, edits: &[Edit]) -> Result<Row> {
+    old.and_then(|old| Edit::apply_all(edits, old))
+        .ok_or_else(|| sql_error!(DATA_CORRUPTED, "a log adds to what is no number"))
+}
