@@ -7,8 +7,7 @@ the last real statement. PostgreSQL computes a select list before FOR UPDATE loc
 the list has updated. Here the lock comes first. And PostgreSQL reads `'3'` as seconds before it fits it to a variable
 of type `interval day`. Here it is three days, as in a cast.
 
-Those three are no bugs, since our answer is what the statement says. [compatibility.md](../../docs/compatibility.md) lists them, and
-`crates/sql/pgwire/tests/scenarios/unlike/oddities.txt` keeps our answers.
+Those three were left at first, and [now give PostgreSQL's answers](listed-differences-were-wrong-answers.md).
 
 One was ours. A date or time in PL/pgSQL kept the connection's first reading when its statement's table was altered, where PostgreSQL reads it
 again, and so did one in a prepared statement. That came with [the fix of such literals](prepared-literal-follows-the-zone.md).

@@ -175,6 +175,10 @@ impl CatalogSession {
         self.cache.current().await?;
         if position.is_called {
             let drawn = &mut *self.drawn.borrow_mut();
+            if drawn.is_empty() {
+                // Stands for no sequence, since only `nextval` defines `lastval`.
+                drawn.push((ObjectId::default(), 0));
+            }
             match drawn.iter_mut().find(|(id, _)| *id == sequence.id) {
                 Some((_, value)) => *value = position.last_value,
                 None => drawn.insert(0, (sequence.id, position.last_value)),

@@ -116,7 +116,7 @@ pub use stored_sql::{Place, StoredSql};
 pub use table::{
     Answers, Check, Column, ColumnDefault, Deferrable, Enabled, Exclusion, ForeignKey, Index,
     IndexMethod, IndexPart, IndexSource, Materialized, OnCommit, PrimaryKey, ReferentialAction,
-    Table, Transition, Trigger, Upkeep,
+    Table, Transition, Trigger, Upkeep, numbering_of,
 };
 pub use table_locks::RowUse;
 pub use table_locks::hashed_lock;

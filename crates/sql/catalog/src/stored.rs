@@ -77,7 +77,11 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         object.map(crate::type_links::unlinked)
     };
     let definition = match &object {
-        Some(Object::Table(table)) => encode(&(Stored(&object), Some(&table.old_calls))),
+        Some(Object::Table(table)) => {
+            let columns =
+                Vec::from_iter(table.columns.iter().map(|it| (it.is_virtual, it.numbering)));
+            encode(&(Stored(&object), Some(&table.old_calls), columns))
+        }
         _ => encode(&Stored(&object)),
     };
     // A view, an index or a trigger is a part of another definition, so nothing can be added at its end.
@@ -171,7 +175,7 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            let (Stored(mut object), old_calls): (_, Option<OldCalls>) =
+            let (Stored(mut object), old_calls, columns): (_, Option<OldCalls>, Vec<_>) =
                 postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
                     .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
@@ -211,6 +215,9 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
             if let Some(Object::Table(table)) = &mut object {
                 let table = std::sync::Arc::make_mut(table);
                 table.old_calls = old_calls.unwrap_or_else(|| OldCalls::all_of(table));
+                for (column, annex) in table.columns.iter_mut().zip(columns) {
+                    (column.is_virtual, column.numbering) = annex;
+                }
             }
             Ok(object)
         }

@@ -297,6 +297,17 @@ pub struct Column {
     /// What roles may do with it, beyond what they may do with its table.
     pub grants: Vec<(ObjectId, crate::Privileges)>,
     pub comment: Option<String>,
+    /// Generated, and declared VIRTUAL. It is stored all the same, but must read as if it were computed each time.
+    #[serde(with = "stored_form::omitted")]
+    pub is_virtual: bool,
+    /// See [`numbering_of`].
+    #[serde(with = "stored_form::omitted")]
+    pub numbering: u32,
+}
+
+/// How often ATTACH PARTITION has given a table's columns other positions.
+pub fn numbering_of(columns: &[Column]) -> u32 {
+    columns.iter().map(|it| it.numbering).max().unwrap_or(0)
 }
 
 impl Column {
@@ -312,6 +323,8 @@ impl Column {
             dropped: false,
             grants: Vec::new(),
             comment: None,
+            is_virtual: false,
+            numbering: 0,
         }
     }
 }

@@ -20,6 +20,8 @@ pub fn row_type(relation: ObjectId, name: &str, columns: &[Column]) -> Arc<Recor
     let fields = live().map(|(_, it)| (it.name.as_str().into(), it.data_type.clone())).collect();
     Arc::new(RecordType {
         origins: live().map(|(position, _)| Some((relation.0, position))).collect(),
+        numbering: crate::numbering_of(columns),
+        domains: live().map(|(_, column)| column.domain.map(|id| id.0)).collect(),
         ..RecordType::named(relation.0, Type::RECORD.array_oid(), name, fields)
     })
 }

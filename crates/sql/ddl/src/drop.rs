@@ -62,8 +62,12 @@ impl Part {
             }
             (Object::Table(table), Part::Column(_, position)) => {
                 let name = format!("........pg.dropped.{}........", position + 1);
-                Arc::make_mut(table).columns[usize::from(position)] =
-                    Column { dropped: true, ..Column::new(name, Type::Unknown) };
+                let column = &mut Arc::make_mut(table).columns[usize::from(position)];
+                *column = Column {
+                    dropped: true,
+                    numbering: column.numbering,
+                    ..Column::new(name, Type::Unknown)
+                };
             }
             (Object::Table(table), Part::Member(_, id)) => {
                 let table = Arc::make_mut(table);

@@ -67,6 +67,10 @@ impl Expression {
         Expression::finish(binder, bound)
     }
 
+    pub fn has_subquery(&self) -> bool {
+        self.expr.has_subquery()
+    }
+
     /// An expression whose inputs are a row of `table`, with a value for every column. With a
     /// `target`, it is cast to that type as in an assignment.
     pub fn for_table(

@@ -16,8 +16,7 @@ impl RecordType {
     /// under the same name.
     fn counterpart(&self, other: &RecordType, field: usize) -> Option<usize> {
         let namesake = self.fields.iter().position(|own| own.0 == other.fields[field].0);
-        // ATTACH PARTITION renumbers a table's columns, and leaves its fields as they are.
-        let is_comparable = !self.origins.is_empty() && self.fields != other.fields;
+        let is_comparable = !self.origins.is_empty() && self.numbering == other.numbering;
         match other.origins.get(field).filter(|_| is_comparable) {
             Some(column) => {
                 let is_gone = |at: &usize| !other.origins.contains(&self.origins[*at]);
@@ -82,16 +81,15 @@ impl Value {
 impl Record {
     fn with_columns_of(&self, of: &Arc<RecordType>, context: &Context) -> Result<Record> {
         let table = &of.name;
+        // ATTACH PARTITION itself leaves the fields as they are.
+        if self.of.numbering != of.numbering && self.of.fields != of.fields {
+            bail!(
+                DATATYPE_MISMATCH,
+                "the columns of \"{table}\" have moved since its row was read"
+            );
+        }
         let sources = (0..of.fields.len()).map(|at| self.of.counterpart(of, at));
         let value = |((name, to), source): (&(_, Type), Option<usize>)| {
-            // Columns that have traded names look just like those that ATTACH PARTITION has renumbered.
-            let namesake = self.of.fields.iter().position(|(own, _)| [own].contains(&name));
-            if namesake.is_some() && namesake != source {
-                bail!(
-                    DATATYPE_MISMATCH,
-                    "column \"{name}\" of \"{table}\" has moved since its row was read"
-                );
-            }
             let Some(source) = source else { return Ok(Value::Null) };
             let (value, from) = (self.values[source].clone(), &self.of.fields[source].1);
             if value.is_null() || from.same_as(to) {

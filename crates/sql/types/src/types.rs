@@ -157,6 +157,12 @@ pub struct RecordType {
     /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
     #[serde(with = "stored_form::omitted")]
     pub collations: Vec<Option<Oid>>,
+    /// Of a table's row. The `origins` of two can be compared only if they agree in this.
+    #[serde(with = "stored_form::omitted")]
+    pub numbering: u32,
+    /// Of a table's row: for each field, the domain whose base its type is.
+    #[serde(with = "stored_form::omitted")]
+    pub domains: Vec<Option<Oid>>,
 }
 
 /// PostgreSQL's `typcategory`, which steers the choice among overloads.
@@ -223,8 +229,22 @@ impl RecordType {
     }
 
     pub fn named(oid: Oid, array_oid: Oid, name: &str, fields: Vec<(Text, Type)>) -> RecordType {
-        let (collations, origins) = Default::default();
-        RecordType { oid, array_oid, name: name.into(), fields, collations, origins }
+        let (collations, origins, numbering, domains) = Default::default();
+        RecordType {
+            oid,
+            array_oid,
+            name: name.into(),
+            fields,
+            collations,
+            origins,
+            numbering,
+            domains,
+        }
+    }
+
+    /// As `pg_attribute` has it.
+    pub fn oid_of_field(&self, at: usize) -> Oid {
+        self.domains.get(at).copied().flatten().unwrap_or_else(|| self.fields[at].1.oid())
     }
 
     pub fn is_anonymous(&self) -> bool {

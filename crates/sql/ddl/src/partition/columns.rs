@@ -55,6 +55,8 @@ impl Ddl<'_> {
         table.columns = (model.columns.iter().zip(&sources))
             .map(|(column, source)| source.map_or(column, |at| old.column(at)).clone())
             .collect();
+        let numbering = tidepool_catalog::numbering_of(&old.columns) + 1;
+        table.columns.iter_mut().for_each(|column| column.numbering = numbering);
         for position in positions_mut(&mut table) {
             let moved = sources.iter().position(|source| *source == Some(*position));
             *position = moved.expect("definitions name only live columns") as u16;

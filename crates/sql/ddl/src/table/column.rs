@@ -121,7 +121,8 @@ impl Ddl<'_> {
                     nullabilities.push(true);
                 }
                 ConstrType::ConstrGenerated => {
-                    // A virtual one is stored too. Its expression is immutable, so it reads the same.
+                    table.columns[usize::from(position)].is_virtual =
+                        constraint.generated_kind == "v";
                     defaults.push(
                         self.generation_from(&table, position, required(&expression)?).await?,
                     );
@@ -460,6 +461,11 @@ impl Ddl<'_> {
         to: &Type,
     ) -> Result<Expression> {
         let name = &table.column(position).name;
+        if let Column { is_virtual: true, default: Some(ColumnDefault::Generated(text)), .. } =
+            table.column(position)
+        {
+            return self.compile_to_run(table, text, Purpose::Transform, to);
+        }
         let itself = tidepool_query::parse_expression(&quote_identifier(name))?;
         let bind = |wanted| {
             Expression::for_table(

@@ -191,7 +191,7 @@ impl Ddl<'_> {
             }
             let mut column = Column::new(source.name.clone(), source.data_type.clone());
             (column.not_null, column.domain) = (source.not_null, source.domain);
-            column.collation = source.collation;
+            (column.collation, column.is_virtual) = (source.collation, source.is_virtual);
             column.comment = source.comment.clone().filter(|_| model.includes(Model::COMMENTS));
             column.default = source.default.clone().filter(|default| match default {
                 ColumnDefault::Identity { .. } => model.includes(Model::IDENTITY),

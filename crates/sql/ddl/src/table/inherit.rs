@@ -56,6 +56,7 @@ impl Ddl<'_> {
             child.columns.push(Column {
                 default,
                 not_null: it.not_null,
+                is_virtual: it.is_virtual,
                 domain: it.domain,
                 collation: it.collation,
                 ..column

@@ -57,3 +57,23 @@ fn a_row_is_checked_however_often_its_statement_has_been_bound() {
         }
     });
 }
+
+#[test]
+fn a_row_in_binary_names_the_domain_of_its_field() {
+    on_both(|connect| {
+        let mut client = connect();
+        let schema =
+            "CREATE DOMAIN cents AS int; CREATE TABLE t (n cents); INSERT INTO t VALUES (5);
+            SELECT 'cents'::regtype::oid";
+        let oid: u32 = client.query(schema).lines()[3].trim_matches(['(', ')']).parse().unwrap();
+        let in_binary = b"\0\0\0\0\0\0\0\x01\0\x01";
+        let answers = client
+            .parse("", "SELECT t FROM t")
+            .message(b'B', in_binary)
+            .execute("", 0)
+            .sync()
+            .exchange();
+        let (_, row) = answers.iter().find(|it| it.0 == b'D').unwrap();
+        assert_eq!(row[6..], [1, oid, 4, 5].map(u32::to_be_bytes).concat());
+    });
+}

@@ -332,8 +332,15 @@ impl Binder<'_> {
         if let Some(distinct) = distinct {
             node = Kind::Distinct(distinct.into_iter().map(expr).collect()).over([node]);
         }
-        if let Some(lock) = lock {
-            node = Kind::Lock(Box::new(lock)).over([node]);
+        if let Some(mut lock) = lock {
+            // As in PostgreSQL, these run before the row is locked, and again if it has changed by then.
+            let mut calls = Vec::new();
+            let may_write = |it: &Expr| it.calls_functions() && it.calls_volatile();
+            for target in targets.iter_mut().filter(|it| may_write(&it.value.expr)) {
+                self.compute(target, &mut calls);
+            }
+            calls.iter().for_each(|(slot, expr)| lock.repeat(Redo::Compute(*slot, expr.clone())));
+            node = Kind::Lock(Box::new(lock)).over([node.projected(calls)]);
         }
         targets.truncate(visible);
         // Grouping sets tell two columns apart by their slots.

@@ -356,8 +356,10 @@ impl<'a> Compiler<'a> {
             }
             let is_not_null =
                 self.tokens.skip("not") && self.tokens.expect("null").map(|()| true)?;
+            // Unlike in an assignment, PostgreSQL reads a literal here before it looks at an interval's fields.
+            let wanted = Some(data_type.clone()).filter(|it| !matches!(it, Type::Interval(_)));
             let value = match self.tokens.skip_any(&[":=", "=", "default"]) {
-                Some(_) => Some(self.expression_until(&[";"], Some(data_type.clone()))?),
+                Some(_) => Some(self.expression_until(&[";"], wanted)?),
                 None if is_not_null => bail!(
                     NULL_VALUE_NOT_ALLOWED,
                     "variable \"{name}\" must have a default value, since it's declared NOT NULL"

@@ -26,6 +26,8 @@ pub(super) struct Frame<'call> {
     pub session: &'call mut Session,
     /// By slot. The routine's SQL gets them all as its parameters.
     pub values: Vec<Value>,
+    /// Of the last SQL statement. As in PostgreSQL, an expression with a subquery is one.
+    pub row_count: u64,
     /// How much has been put into arrays since the variables were last measured.
     grown_bytes: usize,
     /// Of the catalog that its types are from.
@@ -113,6 +115,7 @@ impl<'call> Frame<'call> {
             routine,
             session,
             values,
+            row_count: 0,
             grown_bytes: 0,
             stamp: routine.stamp,
             renewed: Vec::new(),
@@ -348,6 +351,9 @@ impl<'call> Frame<'call> {
                 }
                 let value = Box::pin(expression.evaluate(self.session, &self.values)).await?;
                 self.session.calls.constants.offer(&expression, &value);
+                if expression.has_subquery() {
+                    self.row_count = 1;
+                }
                 value
             }
         };

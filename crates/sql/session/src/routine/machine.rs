@@ -21,8 +21,6 @@ pub(super) struct Machine<'call> {
     pub frame: Frame<'call>,
     next: Address,
     pub controls: Vec<Control<'call>>,
-    /// Of the last SQL statement.
-    pub row_count: u64,
     /// What a function that returns a set has returned so far, and its size.
     gathered: Vec<Value>,
     gathered_bytes: usize,
@@ -139,7 +137,6 @@ impl<'call> Machine<'call> {
             frame,
             next: 0,
             controls,
-            row_count: 0,
             gathered,
             gathered_bytes: 0,
             may_commit,
@@ -213,7 +210,7 @@ impl<'call> Machine<'call> {
             Operation::Perform(sql) => {
                 let prepared = self.frame.prepare(sql).await?;
                 self.discard_rows(&prepared, None).await?;
-                self.set_found(self.row_count > 0);
+                self.set_found(self.frame.row_count > 0);
             }
             Operation::Run { query: Query::Static(sql), into, is_strict } => {
                 let prepared = self.frame.prepare(sql).await?;
@@ -226,7 +223,7 @@ impl<'call> Machine<'call> {
                 }
                 self.discard_rows(&prepared, None).await?;
                 if let Action::Query(_) = prepared.action {
-                    self.set_found(self.row_count > 0);
+                    self.set_found(self.frame.row_count > 0);
                 }
             }
             Operation::Return(None) if routine.returns_set => {
@@ -475,7 +472,7 @@ impl<'call> Machine<'call> {
         let arguments = arguments.unwrap_or(values);
         let outcome = session.perform(prepared, arguments, &mut Sink::Discard, caller).await;
         lent.into_iter().for_each(|first| self.take_back_loops(first));
-        self.row_count = outcome?.rows();
+        self.frame.row_count = outcome?.rows();
         Ok(())
     }
 
@@ -568,7 +565,7 @@ impl<'call> Machine<'call> {
             }
         };
         // A handler of the errors below sees these too.
-        self.row_count = count;
+        self.frame.row_count = count;
         if is_static {
             self.set_found(count > 0);
         }
@@ -766,8 +763,8 @@ impl<'call> Machine<'call> {
             }
             self.gather(value)?;
         }
-        self.row_count = (self.gathered.len() - before) as u64;
-        self.set_found(self.row_count > 0);
+        self.frame.row_count = (self.gathered.len() - before) as u64;
+        self.set_found(self.frame.row_count > 0);
         Ok((!routine.returns_set).then_some(Value::Null))
     }
 
@@ -894,8 +891,8 @@ impl<'call> Machine<'call> {
     async fn fetch(&mut self, cursor: Slot, movement: Movement, into: &[Target]) -> Result<()> {
         let (name, mut stored) = (self.cursor_name(cursor)?, StoredRows::default());
         let mut sink = if into.is_empty() { Sink::Discard } else { Sink::Store(&mut stored) };
-        self.row_count = self.frame.session.fetch(&name, movement, &mut sink).await?;
-        self.set_found(self.row_count > 0);
+        self.frame.row_count = self.frame.session.fetch(&name, movement, &mut sink).await?;
+        self.set_found(self.frame.row_count > 0);
         match &stored.columns {
             Some(columns) => {
                 // Another routine may have opened the cursor.

@@ -108,7 +108,10 @@ impl Machine<'_> {
         is_stacked: bool,
     ) -> Result<()> {
         if item == "row_count" {
-            return self.frame.assign(target, Value::Int(self.row_count as i64), &Type::Int8).await;
+            return self
+                .frame
+                .assign(target, Value::Int(self.frame.row_count as i64), &Type::Int8)
+                .await;
         }
         let text = if is_stacked {
             let error = self.caught("GET STACKED DIAGNOSTICS")?;

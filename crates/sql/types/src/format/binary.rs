@@ -152,8 +152,10 @@ impl Value {
             }
             Value::Record(record) => {
                 output.extend((record.values.len() as i32).to_be_bytes());
-                for ((_, field), value) in record.of.fields.iter().zip(&record.values) {
-                    output.extend(field.oid().to_be_bytes());
+                for (at, ((_, field), value)) in
+                    record.of.fields.iter().zip(&record.values).enumerate()
+                {
+                    output.extend(record.of.oid_of_field(at).to_be_bytes());
                     put_with_length(value, field, encoding, output)?;
                 }
             }
@@ -240,8 +242,8 @@ fn take_record(input: &mut &[u8], of: &Arc<RecordType>, context: &Context) -> Re
     if count as usize != of.fields.len() {
         bail!(DATATYPE_MISMATCH, "wrong number of columns: {count}, expected {}", of.fields.len());
     }
-    let values = of.fields.iter().map(|(name, field)| {
-        if take_word(input)? as u32 != field.oid() {
+    let values = of.fields.iter().enumerate().map(|(at, (name, field))| {
+        if take_word(input)? as u32 != of.oid_of_field(at) {
             bail!(DATATYPE_MISMATCH, "binary data for column \"{name}\" is not of type {field}");
         }
         take_with_length(input, field, context)
