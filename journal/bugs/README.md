@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
+Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -21,11 +21,26 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 |---|---|---|
 | security | [The audit trail logged a password that a block passed to a routine](audit-logs-a-password-that-a-block-passes-on.md) | fixed |
 | security | [The audit trail logged passwords](audit-logs-passwords.md) | fixed |
+| security | [The audit trail logged a password if its routine was spelled unusually](audit-missed-a-routine-by-its-spelling.md) | fixed |
+| security | [The audit trail lost records while their statements went on](audit-trail-failed-open.md) | fixed |
+| security | [A node with a bare command line admitted cleartext from other machines](bare-node-admitted-cleartext.md) | fixed |
+| security | [A dropped role's console login worked while no node answered](console-login-outlived-its-role.md) | fixed |
+| security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
+| security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
+| security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
+| security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
 | security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
+| security | [`tableoid` and the WHERE of COPY revealed withheld columns](tableoid-and-copy-revealed-columns.md) | fixed |
+| security | [Five ways to use a watched table left no proper record](ways-round-the-audit-trail.md) | fixed |
 | stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
+| promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |
 | promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
+| promise | [A statement could not be prepared by a role that may not run it](prepare-needed-the-rights-of-its-execution.md) | fixed |
+| promise | [Clients with an old password locked out those with the new one](stale-password-locked-the-application-out.md) | fixed |
+| promise | [A stored setting that no longer applied kept libpq from logging in](stale-setting-locked-a-role-out.md) | fixed |
+| promise | [Any role could watch other roles' loads, index builds and sessions](views-showed-other-roles-work.md) | fixed |
 
 ## backups
 
@@ -40,10 +55,12 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
 | loss | [A clone could hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | fixed |
+| loss | [A clone that had run on the last release took the original's place](clone-of-the-last-release-took-the-place.md) | fixed |
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
 | loss | [Some clones still took over the original's place](clone-still-takes-over-the-place.md) | fixed |
 | loss | [A clone that lacked nothing took over the original's place](clone-takes-over-the-place.md) | fixed |
 | loss | [A promotion freed a prepared transaction's table, and a backup left one out](copies-forget-a-prepared-transactions-trees.md) | fixed |
+| loss | [A copy led to its original by the addresses on its disk](copy-led-to-the-original-by-its-disk.md) | fixed |
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
@@ -60,7 +77,10 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A standby's turn could exceed the largest record](standby-turn-exceeds-a-record.md) | fixed |
 | loss | [A restore gave a drill's data for production's](two-clusters-in-one-archive.md) | fixed |
 | loss | [Two overlapping runs of a restore applied increments twice](two-restores-add-twice.md) | fixed |
+| wrong | [A copy dropped the row locks of a large prepared transaction](copy-dropped-spilled-locks.md) | fixed |
+| wrong | [A restored or promoted cluster gave the ids of lost transactions again](heir-gave-lost-ids-again.md) | fixed |
 | wrong | [A restore to a moment had commits from seconds later](restore-at-includes-later-commits.md) | fixed |
+| wrong | [`restore --at` missed that the clock had shown a time before](restore-at-missed-a-repeated-time.md) | fixed |
 | wrong | [At a standby, DDL on a partition changed a snapshot under its reader](standby-ddl-on-a-partition-passes-readers.md) | fixed |
 | wrong | [A standby kept what was made while its backup was checked](standby-mixes-in-what-was-made-meanwhile.md) | fixed |
 | wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
@@ -69,19 +89,32 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
 | stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
 | stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |
+| stop | [A database's default role kept a standby from ending its readers](database-role-disarmed-the-standby.md) | fixed |
+| stop | [DROP DATABASE stranded a transaction that was prepared meanwhile](dropped-database-stranded-a-prepared-transaction.md) | fixed |
+| stop | [Full disks refused to roll back a large prepared transaction](full-disks-refused-rollback-prepared.md) | fixed |
 | stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
+| stop | [A store that came back cost its cluster the place of its backups](lineage-was-replaced.md) | fixed |
 | stop | [A cluster whose stores had moved was refused its place](moved-stores-lose-their-place.md) | fixed |
+| stop | [A new folder ended the standby for good](new-folder-ended-the-standby.md) | fixed |
 | stop | [An old folder with a retired key stopped a takeover](old-folder-stops-a-takeover.md) | fixed |
+| stop | [Forgotten prepared transactions outgrew the nodes' memory](prepared-transactions-outgrew-memory.md) | fixed |
 | stop | [`promote` and `standby` had to reach every node](promote-needed-every-node.md) | fixed |
+| stop | [`promote` still had to reach every node, to renumber it](renumbering-needed-every-node.md) | fixed |
+| stop | [A rolling restart broke the archive](rolling-restart-broke-the-archive.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
+| promise | [A bad sector in the archive passed for cold storage](bad-sector-passed-for-cold-storage.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
+| promise | [A waiter for a large prepared transaction had no blocker](prepared-writer-blocked-without-a-name.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
 | promise | [A restore that was killed at its end said that the cluster had been used](restore-cannot-be-run-again.md) | fixed |
+| promise | [A restore timed out on a narrow link](restore-timed-out-on-a-narrow-link.md) | fixed |
 | promise | [Restored intents gave a needless 40001](restored-intents-keep-their-timestamps.md) | fixed |
 | promise | [A second `promote` ended every session](second-promote-ends-every-session.md) | fixed |
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
+| promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
+| promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
 
 ## bulk
 
@@ -131,11 +164,14 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| wrong | [`clock_timestamp()` went backwards from one holder of a row to the next](clock-goes-back-under-a-lock.md) | fixed |
 | wrong | [A CALL that had committed was told to retry](committed-but-told-to-retry.md) | fixed |
 | wrong | [A COPY that committed by itself left its id and its notifications behind](copy-bypasses-the-commit.md) | fixed |
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
 | wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
+| wrong | [A foreign key's check accepted another parent, if the child had a trigger](early-check-forgets-its-wait.md) | fixed |
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
+| wrong | [A follower used an older function than its predecessor](follower-misses-ddl.md) | fixed |
 | wrong | [A foreign key's check ignored the holder that it had waited for](foreign-key-ignores-the-holder.md) | fixed |
 | wrong | [Under READ COMMITTED, WHEN OTHERS caught a 40001 that PostgreSQL never raises](handler-catches-a-doubt-about-a-row.md) | fixed |
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
@@ -143,12 +179,14 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
 | wrong | [A read by an index missed an acknowledged commit that also had a batch of inserts](index-misses-a-commit-with-a-batch.md) | fixed |
 | wrong | [FOR KEY SHARE blamed a holder for others' writes](key-share-blames-the-holder.md) | fixed |
-| wrong | [FOR KEY SHARE returned the row from before its wait](key-share-returns-the-old-row.md) | left |
+| wrong | [FOR KEY SHARE guessed under which lock a version was written](key-share-guesses-the-writers-lock.md) | fixed |
+| wrong | [FOR KEY SHARE returned the row from before its wait](key-share-returns-the-old-row.md) | fixed |
 | wrong | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | fixed |
 | wrong | [A later setting unlocked an earlier increment](later-setting-unlocks-an-increment.md) | fixed |
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
 | wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
 | wrong | [A statement gave back a foreign key's lock, or kept locks that it had no use for](lock-is-given-back-by-another-statement.md) | fixed |
+| wrong | [A transaction's locks ended one by one](locks-end-one-by-one.md) | fixed |
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
 | wrong | [A row's next holder was heard first](next-holder-notifies-first.md) | fixed |
 | wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
@@ -158,8 +196,10 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A sequence went backwards after a cancelled draw](sequence-goes-back-after-a-cancelled-draw.md) | fixed |
 | wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
+| wrong | [A twin passed for a row that had moved](twin-passes-for-a-moved-row.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
+| wrong | [A statement on a list of keys took a row that was inserted during its wait](waiter-takes-a-later-row.md) | fixed |
 | wrong | [A write that was sent behind a waiting one missed a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | fixed |
 | stop | [A transaction waited for an id that it had discarded](transaction-waits-for-its-discarded-id.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
@@ -170,21 +210,35 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [A transaction that had committed was answered with 57P01, if its session then lost an advisory lock](commit-reported-as-lost-advisory-locks.md) | fixed |
 | promise | [After a recovery or DDL at full load, some commits waited up to a second for hot rows](convoy-after-a-recovery.md) | fixed |
 | promise | [DDL on any table could still cost a waiter its place in the queue](ddl-costs-a-waiter-its-place.md) | fixed |
+| promise | [`increments = deferred` went by the partition, and not by the named table](deferred-goes-by-the-partition.md) | fixed |
 | promise | [Transfers with deferred increments deadlocked after a node's death](deferred-increments-deadlock-in-a-rerun.md) | fixed |
 | promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
+| promise | [A statement got 40001 for a row that it had never waited for](later-statement-is-blamed-for-a-wait.md) | fixed |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
+| promise | [A lock stayed stronger than anyone needed](lock-has-nothing-to-go-back-to.md) | fixed |
 | promise | [A function's own `lock_timeout` did not hold for its waits](lock-timeout-of-a-function-is-outrun.md) | fixed |
 | promise | [The wait for an assumed lock counted against a later statement's timeout](lock-wait-counts-against-a-later-statement.md) | fixed |
 | promise | [A lookup through a partitioned table got 40001 after a deferred increment of that row](lookup-through-a-parent-tears-a-deferred-increment.md) | fixed |
 | promise | [Notifications about a hot row came out of commit order](notifications-out-of-order.md) | fixed |
+| promise | [NOWAIT and SKIP LOCKED waited after a deferred increment](nowait-waits-for-deferred-increments.md) | fixed |
 | promise | [A READ COMMITTED transaction got 40001 for a promise that it could not keep](promise-outlives-speculation.md) | fixed |
 | promise | [`pg_locks` showed an advisory lock that only a discarded run had taken](rerun-leaves-an-advisory-lock-on-show.md) | fixed |
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
 | promise | [The waits for several rows added up to one lock timeout](rows-share-one-lock-timeout.md) | fixed |
+| promise | [A second deferred increment of a row deadlocked](second-deferred-increment.md) | fixed |
 | promise | [A transaction that had waited for a row got a needless "the snapshot is too old"](second-run-outlives-its-marks.md) | fixed |
 | promise | [A SERIALIZABLE reader failed if it had asked for its id](serializable-reader-with-an-id-fails.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
+
+## feed
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
+| stop | [A deep row filter aborted each node that decoded it](row-filter-aborted-its-node.md) | fixed |
+| stop | [`statement_timeout` ended a replication stream](statement-timeout-ended-the-feed.md) | fixed |
+| promise | [A consumer that had caught up was told of damage](caught-up-consumer-got-xx001.md) | fixed |
 
 ## hangs
 
@@ -215,6 +269,7 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A COMMIT followed a circle of temporary views for ever](on-commit-drop-never-ended.md) | fixed |
 | stop | [One long string in many columns took gigabytes](one-string-many-times.md) | fixed |
 | stop | [A search for a long phrase ran past its timeout](phrase-search-ignored-the-timeout.md) | fixed |
+| stop | [Binding and planning had no bound on time or memory](planning-had-no-bounds.md) | fixed |
 | stop | [Subscripts in an INSERT, many joins and doubled rows ran past the timeout](planning-ignored-the-timeout.md) | fixed |
 | stop | [A costly filter wedged the owner of its page, which neither rejoined nor exited](pushed-down-call-wedged-its-owner.md) | fixed |
 | stop | [Near the memory limit, savepoints took the square of their number](savepoints-were-weighed-one-by-one.md) | fixed |
@@ -227,6 +282,7 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A text of millions of tokens took a gigabyte before it was refused](tokens-were-counted-too-late.md) | fixed |
 | stop | [Clients that read no answers, or sent half a message, took a node far past its memory](unread-answers-exhausted-memory.md) | fixed |
 | stop | [Idle listeners took a node far past its memory](unread-notifications-had-no-sum.md) | fixed |
+| stop | [An upgrade kept everyone out while it waited for a prepared transaction](upgrade-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [A client that vanished kept its locks for a quarter of an hour, or for ever](vanished-client-keeps-its-locks.md) | fixed |
 | stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
 | stop | [The check of an XML value ran past its timeout](xml-check-ignored-the-timeout.md) | fixed |
@@ -300,10 +356,12 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
 | loss | [A large write was not sent if its own transaction had published the table](large-write-after-publishing-is-lost.md) | fixed |
+| loss | [Whether rows that were loaded before their table was published were sent depended on their number](load-before-publishing-is-lost.md) | fixed |
 | loss | [A load that was under way was in neither a new slot's snapshot nor its stream](load-in-flight-misses-a-new-slot.md) | fixed |
 | loss | [The transaction that made a slot lost its TRUNCATE](maker-of-a-slot-loses-its-truncate.md) | fixed |
 | loss | [An outbox event never reached the feed if its transaction also had a batch](outbox-event-is-lost-beside-a-batch.md) | fixed |
 | loss | [A slot of test_decoding missed the outbox events of an unpublished table](outbox-event-needs-a-publication.md) | fixed |
+| loss | [An outbox of 4 MB lost half its events](outbox-of-four-megabytes-loses-half-its-events.md) | fixed |
 | loss | [A second import skipped every table, and reported success](second-import-skips-the-tables.md) | fixed |
 | loss | [A call that had consumed a slot said "retry"](slot-is-consumed-by-a-call-that-says-retry.md) | fixed |
 | loss | [`go-back` succeeded with other rows after a migration](way-back-diverges-after-a-schema-change.md) | fixed |
@@ -321,6 +379,7 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
 | wrong | [`go-back --accept-loss` set a sequence to an account number](accept-loss-misreads-account-numbers.md) | fixed |
+| wrong | [Changes were sent after their transaction had taken the table out of the publication](changes-after-unpublishing-are-sent.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | fixed |
 | wrong | [A dump made domains, views and procedures before what they need](dump-is-out-of-order.md) | fixed |
@@ -328,6 +387,7 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A dump lost a procedure that says ON CONFLICT ON CONSTRAINT](dump-lost-a-procedure-that-names-a-constraint.md) | fixed |
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
+| wrong | [The feed joined one row's old key to another's new one](feed-pairs-the-wrong-rows.md) | fixed |
 | wrong | [Deleted rows were back after a cutover](follow-misses-deletes-under-another-identity.md) | fixed |
 | wrong | [A return undid a migration of triggers, row security or owners](go-back-undoes-a-migration.md) | fixed |
 | wrong | [After an import from 18, a deferred trigger ran as another role](import-changes-a-deferred-triggers-role.md) | fixed |
@@ -340,7 +400,10 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [An import that had lost its lock could write beside its successor](import-outlives-its-lock.md) | fixed |
 | wrong | [An import changed the order of text without consent](import-reorders-text.md) | fixed |
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
+| wrong | [An increment through a partitioned table needed no replica identity](increment-skips-the-replica-identity.md) | fixed |
+| wrong | [Outbox events came in the order of their deletion](outbox-events-come-in-the-order-of-their-deletion.md) | fixed |
 | wrong | [A parallel restore of a dump failed, and left indexes invalid](parallel-restore-fails.md) | fixed |
+| wrong | [A publication's list of events met the net change](publish-list-meets-the-wrong-event.md) | fixed |
 | wrong | [The way back took a fee twice, or stopped at a policy](way-back-fires-triggers-again.md) | fixed |
 | stop | [A cutover waited without end for any open transaction](cutover-waits-for-any-open-transaction.md) | fixed |
 | stop | [A cutover found out too late that its way back could not work](cutover-was-not-rehearsed.md) | fixed |
@@ -349,13 +412,21 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
+| stop | [Increments of a wide row exhausted one node after another](increments-of-a-wide-row-exhaust-every-node.md) | fixed |
 | stop | [A cutover or a return left both sides closed](moves-left-both-sides-closed.md) | fixed |
+| stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
+| stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
+| stop | [SET LOGGED after a rewrite stopped every slot](set-logged-leaves-a-gap.md) | fixed |
+| stop | [A subscriber stopped at an exclusion constraint](subscriber-stops-at-an-exclusion-constraint.md) | fixed |
+| stop | [After an upgrade, a TRUNCATE or rewrite from before it ended all slots](upgrade-ends-slots-at-an-old-note.md) | fixed |
 | stop | [The way back failed after the cutover if the target had a table of its own](way-back-fails-beside-another-table.md) | fixed |
 | promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
 | promise | [An import that followed looked healthy while it missed a new partition](import-misses-new-partitions.md) | fixed |
 | promise | [An import refused a trigger's function that had a branch for each table](import-refuses-a-shared-trigger.md) | fixed |
+| promise | [One transaction that incremented many wide rows ended all slots](increments-of-many-wide-rows-end-all-slots.md) | fixed |
+| promise | [Loads and publications of unrelated tables deadlocked](unrelated-publications-deadlock.md) | fixed |
 
 ## names
 
@@ -443,16 +514,22 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [To set an element of a column counted as reading it](setting-an-element-counted-as-reading.md) | fixed |
 | wrong | [A few things are allowed that PostgreSQL denies, and give nothing away](small-leniencies-in-rights.md) | no bug |
 | promise | [The log missed some CREATE TABLE AS, and denials that a function caught](audit-log-missed-statements.md) | fixed |
-| promise | [A login to the console outlived its role](console-login-outlived-its-role.md) | fixed |
 
 ## schema-changes
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| wrong | [A copied definition outlived what it named](copied-definition-outlived-what-it-named.md) | fixed |
+| wrong | [DDL overlooked other connections' temporary objects](ddl-overlooked-temporary-objects.md) | fixed |
 | wrong | [A dump paired new definitions with old rows](dump-pairs-new-definitions-with-old-rows.md) | fixed |
 | wrong | [The first fixes of rows and catalogs across migrations left or made four bugs](first-fixes-of-rows-across-migrations.md) | fixed |
+| wrong | [A foreign key trusted an index that lacked its rows](foreign-key-read-the-wrong-index.md) | fixed |
 | wrong | [A statement that waited behind ALTER TABLE kept the old types](queued-statement-keeps-the-old-types.md) | fixed |
+| wrong | [REFRESH CONCURRENTLY spoiled an index that was being built](refresh-spoiled-an-index-build.md) | fixed |
+| wrong | [A table's row type knew neither its numbering nor its domains](row-type-lacked-numbering-and-domains.md) | fixed |
 | wrong | [A row variable kept the columns from before a migration](row-variable-keeps-old-columns.md) | fixed |
+| wrong | [A virtual column kept the values of its old type](virtual-column-kept-its-rounding.md) | fixed |
+| promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 
 ## snapshots
 
@@ -523,11 +600,14 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A FOR loop over a query FOR UPDATE skipped rows that its body had written](for-update-loop-skipped-rows.md) | fixed |
 | loss | [A materialized view that reads itself lost its earlier rows at REFRESH](refresh-reads-its-own-view-empty.md) | refused |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
+| loss | [An upgrade rewrote booked values, or closed their table](upgrade-rewrote-booked-values.md) | fixed |
+| wrong | [A call ignored its arguments' domains](calls-ignored-domains.md) | fixed |
 | wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
 | wrong | [COMMIT was allowed in a loop over UPDATE ... RETURNING](commit-in-a-loop-over-a-write.md) | fixed |
 | wrong | [CREATE TABLE AS lost the domain of a UNION, a function or a COALESCE](computed-column-loses-its-domain.md) | fixed |
 | wrong | [A WHERE missed a setting that its own statement had changed](condition-misses-a-new-setting.md) | fixed |
+| wrong | [A condition that tells equal keys apart ran before the grouping](condition-split-a-group.md) | fixed |
 | wrong | [COPY could commit on the first byte of a Sync](copy-committed-on-part-of-a-sync.md) | fixed |
 | wrong | [COPY's WHERE ran before the defaults, and a volatile default missed the earlier rows](copy-computed-defaults-at-the-wrong-time.md) | fixed |
 | wrong | [A ctid could be kept past its statement, and then matched a changed row](ctid-outlived-its-statement.md) | refused |
@@ -544,13 +624,17 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
+| wrong | [Grouping sets took two keys for one](grouping-sets-merged-two-keys.md) | fixed |
 | wrong | [A function in FROM ran though WHERE was false](guarded-function-runs-anyway.md) | fixed |
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
 | wrong | [A DELETE left an index entry behind if an IMMUTABLE function had changed its answer](index-of-a-function-that-is-not-immutable.md) | fixed |
+| wrong | [Inlining a SQL function changed what a statement meant](inlining-changed-a-statements-meaning.md) | fixed |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
 | wrong | [A function in FROM ran for rows that WHERE had ruled out](lateral-function-runs-for-dropped-rows.md) | fixed |
+| wrong | [Four small answers silently differed from PostgreSQL](listed-differences-were-wrong-answers.md) | fixed |
+| wrong | [A constant ignored the styles, and a template the types of its literals](literal-read-once-for-all.md) | fixed |
 | wrong | [In a procedure, any CALL, SET or DDL made the loops around it read all their rows](loop-is-read-at-any-call.md) | fixed |
 | wrong | [A foreign key acted before the triggers of a row that moved to another partition](moved-row-cascades-too-early.md) | fixed |
 | wrong | [A WITH query in a view ran once for each row of a join](nested-with-runs-for-each-row.md) | fixed |
@@ -567,12 +651,14 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A parameter forgot its domain](parameter-forgets-its-domain.md) | fixed |
 | wrong | [A parameter that stood for two columns was cut to the type of the first](parameter-was-cut-to-its-first-type.md) | fixed |
 | wrong | [A primary key that was added to a parent let its children keep NULLs](parents-key-left-children-nullable.md) | refused |
+| wrong | [The planner trusted an unfinished key, and one list for two subqueries](planner-trusted-the-wrong-keys.md) | fixed |
 | wrong | [Five corners of PL/pgSQL](plpgsql-corners.md) | fixed |
 | wrong | [The default of a polymorphic parameter was rounded](polymorphic-default-is-rounded.md) | fixed |
 | wrong | [A portal took its snapshot and its locks at Execute, and not at Bind](portal-began-at-execute.md) | fixed |
 | wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
 | wrong | [After a rename, DDL missed another connection's temporary view](rename-hides-a-temporary-view.md) | fixed |
+| wrong | [`old.tableoid` and `new.tableoid` named the parent](returning-named-the-parent.md) | fixed |
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
 | wrong | [A row moved out of a partitioned table that a foreign key refers to, and left orphans](row-left-a-referenced-subtree.md) | fixed |
@@ -588,6 +674,7 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
 | wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
+| wrong | [A suspended portal found a later row](suspended-portal-had-no-snapshot.md) | fixed |
 | wrong | [Another connection could drop what a temporary object needed](temporary-object-loses-its-ground.md) | fixed |
 | wrong | [A total over a sorted view counted only one page](total-over-a-sorted-view.md) | fixed |
 | wrong | [Two volatile calls became one](two-volatile-calls-become-one.md) | fixed |
@@ -641,18 +728,22 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [`accept-loss --without N` also accepted two bad disks, in any slice](accept-loss-gives-up-more-than-it-names.md) | fixed |
+| loss | [`accept-loss` skipped a whole store that an earlier command had given up](accept-loss-skips-a-store-that-is-back.md) | fixed |
 | loss | [`accept-loss --without N` lost commits that a running store had](accept-loss-skips-the-former-holder.md) | fixed |
 | loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
+| loss | [A witness that came late did not stop two bad disks](late-witness-goes-unheard.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
 | loss | [An empty disk passed for whole if the first map that it heard was old](old-map-clears-an-empty-disk.md) | fixed |
 | loss | [Read errors that passed destroyed intact pages](passing-read-errors-destroyed-pages.md) | fixed |
 | loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
+| loss | [A cold start on two bad disks did not wait for a witness that had once been away](witness-that-was-away-not-awaited.md) | fixed |
 | loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
 | stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
+| stop | [Copies of a cluster that was stopped in handovers never started](copied-in-a-handover-never-starts.md) | fixed |
 | stop | [A cut between two of three zones stopped every node](cut-between-two-zones.md) | fixed |
 | stop | [A store that only the leader could not reach lost its vote, unseen](cut-store-loses-its-vote.md) | fixed |
 | stop | [On small full disks, DROP did not end the full state](drop-on-small-full-disks.md) | fixed |
@@ -673,20 +764,31 @@ Of 587: 557 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
 | stop | [A restarted store said that it was ready before it was a voter again](store-is-ready-before-it-votes.md) | fixed |
+| stop | [An address in `--stores` where no store ran hid the store of that position](unused-address-hides-a-store.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
 | stop | [A write waited without end for a page that could not be read](write-waits-for-a-page.md) | fixed |
+| promise | [A node's first 08007 raised no alert](alert-misses-the-first-unknown-outcomes.md) | fixed |
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |
+| promise | [`check` failed on sound clusters](check-fails-on-sound-clusters.md) | fixed |
+| promise | [Commands acted on another cluster than `--dir` named](commands-act-on-another-cluster.md) | fixed |
+| promise | [The console's link named a dead node](console-link-names-a-dead-node.md) | fixed |
 | promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
+| promise | [A full store could not be relieved, removed or healed away](full-store-keeps-its-seats.md) | fixed |
 | promise | [A store with no free byte said that it had space, while commits got 53100](full-store-says-it-has-space.md) | fixed |
 | promise | [Full stores put a node on probation](full-stores-put-a-node-on-probation.md) | fixed |
 | promise | [On full disks, only the first abandoned tree was freed](garbage-stays-on-full-disks.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
+| promise | [Nothing was healed while the leader's disk was full or hung](leader-with-a-bad-disk-stops-healing.md) | fixed |
 | promise | [Spaces in a list of stores made a healthy cluster look down](list-of-stores-with-spaces.md) | fixed |
 | promise | [On full disks, LISTEN failed, though reads are promised to go on](listen-fails-on-full-disks.md) | fixed |
 | promise | [A dead node's log was not retired, if the coordinator had heard of the death from a peer](log-taken-for-retired-too-soon.md) | fixed |
 | promise | [Does a one-way cut between stores act as a full one?](one-way-cut-between-stores.md) | no bug |
+| promise | [`remove-store` took a zone's last working store](removal-counts-a-dead-stores-zone.md) | fixed |
 | promise | [A store's removal was refused just after another had joined](removal-refused-after-a-join.md) | fixed |
+| promise | [A store that was to replace a dead one exited, or was said to have its share too soon](replacing-a-dead-store.md) | fixed |
+| promise | [The status counted a store that no node could reach](status-counts-a-cut-off-store.md) | fixed |
+| promise | [With several stores missing, the status named no step](status-names-no-step-for-a-lost-zone.md) | fixed |
 | promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
 | promise | [No timeout ends a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | left |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
