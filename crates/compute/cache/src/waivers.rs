@@ -11,14 +11,17 @@
 //! The first operation on the tree *recalls* the waiver, and waits. Each shard stops waiving, and answers when all that it
 //! has written unclaimed is installed. An epoch ends all waivers too, and there are none while a member is leaving or demoted.
 //!
+//! A claim also shows that its leaf can be had. A logged write to a leaf that the stores have lost could never be installed, and would
+//! hold up every log and every recovery. So a shard waives claims only on leaves that have lately granted it one.
+//!
 //! **Invariant.** While an unclaimed write may be on its way to a tree, no shard has that tree in use. So nothing reads or
 //! locks its keys, and its pages are pruned as if every key had a writer.
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Incarnation, TransactionId, TreeId, mark, planted};
+use tidepool_base::{Incarnation, PageId, TransactionId, TreeId, mark, planted};
 use tidepool_btree::{Horizon, Page};
 
 use crate::message::{Action, Location, Message, Operation};
@@ -27,6 +30,9 @@ use crate::page_cache::PageCache;
 /// Bounds a report, and what an epoch has to settle.
 const MOST_TREES: usize = 256;
 const ROUNDS_PER_SWEEP: u64 = 1024;
+/// A grant vouches for its leaf during the rest of its generation, and the next.
+const ROUNDS_PER_GENERATION: u64 = 256;
+const MOST_LEAVES_PER_GENERATION: usize = 1 << 15;
 
 /// One shard's part of a report, or what a round has found. Both lists are in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +75,8 @@ pub struct Waivers {
     stages: BTreeMap<TreeId, Stage>,
     /// Who waits for this shard's `Settled`.
     debts: Vec<(TreeId, Incarnation)>,
+    /// The leaves that have granted it a blind claim, in this generation and in the last.
+    seen_leaves: [FxHashSet<PageId>; 2],
 }
 
 /// When this shard last used a tree, and what it has claimed there since.
@@ -134,6 +142,7 @@ impl Waivers {
         self.debts.clear();
         if is_new_era {
             self.stages.clear();
+            self.seen_leaves = Default::default();
         }
         for stage in self.stages.values_mut() {
             match stage {
@@ -149,6 +158,17 @@ impl PageCache {
     #[inline]
     pub fn may_waive(&self, tree: TreeId) -> bool {
         matches!(self.site.waivers.stages.get(&tree), Some(Stage::Waiving))
+    }
+
+    pub fn note_blind_grant(&mut self, leaf: PageId) {
+        let [newest, _] = &mut self.site.waivers.seen_leaves;
+        if newest.len() < MOST_LEAVES_PER_GENERATION {
+            newest.insert(leaf);
+        }
+    }
+
+    pub fn has_lately_granted(&self, leaf: PageId) -> bool {
+        self.site.waivers.seen_leaves.iter().any(|leaves| leaves.contains(&leaf))
     }
 
     /// For a transaction that reads or locks a key of the tree without [`Self::submit`].
@@ -277,6 +297,9 @@ impl PageCache {
         let (waivers, homes) = (&mut self.site.waivers, &self.site.homes);
         let quiet_rounds = self.site.config.rounds_before_waiver.max(2);
         waivers.rounds += 1;
+        if waivers.rounds.is_multiple_of(ROUNDS_PER_GENERATION) {
+            waivers.seen_leaves[1] = std::mem::take(&mut waivers.seen_leaves[0]);
+        }
         if homes.everyone().len() != homes.shard_count() {
             return WaiverVotes::default();
         }

@@ -25,7 +25,7 @@ use crate::transactions::held::Held;
 use crate::transactions::leafwise::{least_per_leaf, neighbours};
 use crate::transactions::parting::Parting;
 use crate::transactions::read::error_of;
-use crate::transactions::waiving::rely_on_waivers;
+use crate::transactions::waiving::{note_blind_grants, rely_on_waivers};
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
 use crate::wal::record_bytes;
@@ -101,6 +101,10 @@ impl Committing {
             let (grant, location) = item.grant().expect("it was claimed");
             parting.release(shard, id, item.row, location, Locks::One(grant));
         }
+    }
+
+    pub fn may_wait_for_others(&self) -> bool {
+        matches!(self.stage, Stage::Following | Stage::Validating)
     }
 
     /// Where each write is locked. Events are not.
@@ -235,6 +239,7 @@ impl Transaction {
 
     pub fn handle_claimed(&mut self, shard: &mut Services, commit: Commit, claims: Vec<Item>) {
         let Commit { writes, reads, may_pass_on, is_tentative, redefinition, .. } = commit;
+        note_blind_grants(shard, &claims);
         let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
         while let Some(write) = rest.first().filter(|it| it.row.tree != TreeId::EVENTS) {
@@ -586,6 +591,10 @@ impl Transaction {
             Sight::StampedBefore(..) => {}
             _ => shard.cache.clear(probe),
         }
+    }
+
+    pub fn is_past_locks(&self) -> bool {
+        matches!(&self.work, Work::Committing(it) if !it.may_wait_for_others())
     }
 
     pub fn committing(&mut self) -> &mut Committing {

@@ -4,7 +4,7 @@
 //! may be waiting for the reader's own locks. If it comes earlier, the commit makes its claims after all.
 
 use smallvec::SmallVec;
-use tidepool_base::TreeId;
+use tidepool_base::{PageId, TreeId};
 use tidepool_protocol::Commit;
 
 use crate::services::Services;
@@ -31,6 +31,9 @@ impl Transaction {
         for claim in claims.iter_mut().filter(|claim| claim.is_blind()) {
             if shard.cache.may_waive(claim.row.tree)
                 && let Some((_, location)) = shard.cache.locate(claim.row.tree, &claim.row.key)
+                && shard
+                    .cache
+                    .has_lately_granted(PageId { tree: claim.row.tree, number: location.page })
             {
                 claim.waive(location);
                 shard.metrics.waived_claims += 1;
@@ -43,6 +46,18 @@ impl Transaction {
 pub fn rely_on_waivers(shard: &Services, claims: &[Item]) -> SmallVec<[TreeId; 2]> {
     let trees = claims.iter().filter(|it| it.is_waived()).map(|it| it.row.tree);
     trees.inspect(|&tree| assert!(shard.cache.may_waive(tree), "it was recalled")).collect()
+}
+
+/// For the same commit. Later ones may waive their claims on the leaves that have answered it.
+pub fn note_blind_grants(shard: &mut Services, claims: &[Item]) {
+    if claims.len() > MOST_WAIVED_CLAIMS || !shard.traffic.favours_waivers() {
+        return;
+    }
+    for claim in claims.iter().filter(|it| it.is_blind() && !it.is_waived()) {
+        if let Some((_, location)) = claim.grant() {
+            shard.cache.note_blind_grant(PageId { tree: claim.row.tree, number: location.page });
+        }
+    }
 }
 
 impl Transactions {

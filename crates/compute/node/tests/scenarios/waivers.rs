@@ -2,7 +2,9 @@
 
 use tidepool_base::{Timestamp, TransactionId, TreeId};
 use tidepool_cache::Placement;
-use tidepool_protocol::{LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write};
+use tidepool_protocol::{
+    EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write,
+};
 
 use crate::cluster::{Cluster, commit, key, lock, put, value_of};
 
@@ -187,4 +189,23 @@ fn a_recall_reaches_a_claim_behind_a_run_of_inserts_that_is_broken_up() {
         cluster.stalled_logs.clear();
         assert_eq!(value_read(&mut cluster, reader), Some(7), "after {steps} steps");
     }
+}
+
+#[test]
+fn an_entry_for_a_leaf_that_cannot_be_read_is_not_committed_and_holds_up_no_recovery() {
+    let mut cluster = Cluster::start(OWNER, |config| {
+        (config.cache.placement, config.cache.rounds_before_waiver) = (Placement::Operations, 2);
+        config.patience /= 10;
+    });
+    cluster.commit(1, (0..5000).map(|number| entry(number, 0)));
+    (0..2).for_each(|_| cluster.rest());
+    cluster.replace(&[OWNER], [5]);
+    assert!(write_for_a_while(&mut cluster));
+
+    cluster.unreadable = Some(entry_key(0).tree);
+    let writer = cluster.begin(WRITER);
+    assert_eq!(cluster.ask(writer, commit([entry(4000, 7)])), Err(EngineError::NO_ANSWER));
+    cluster.end(writer);
+    cluster.replace(&[READER], []);
+    cluster.commit(1, [put(1, 1)]);
 }
