@@ -2,7 +2,8 @@
 //!
 //! Entering an open table lock is a note in the transaction. To close one, a transaction locks a key
 //! that stands for it, which keeps out other closers, and then tells every shard. Each stops new
-//! entries, and answers once its own transactions inside have ended.
+//! entries, and answers once its own transactions inside have ended. Those that were waiting for the last closer
+//! count as inside: they came first, and that one's `Open` may come after the next one's `Close`.
 //!
 //! To *outwait* one is to get those answers without stopping anyone.
 //!
@@ -24,6 +25,15 @@ struct Closure {
     is_closed: bool,
     /// In rounds.
     age: u32,
+}
+
+impl Closure {
+    fn keeps_out(&self, table_lock: TableLock, transaction: TransactionId) -> bool {
+        self.is_closed
+            && self.table_lock == table_lock
+            && self.closer != transaction
+            && !self.inside.contains(&transaction.number)
+    }
 }
 
 #[derive(Default)]
@@ -131,14 +141,26 @@ impl TableLocks {
     }
 
     pub fn keeps_out(&self, table_lock: TableLock, transaction: TransactionId) -> bool {
-        self.closures
-            .iter()
-            .any(|it| it.is_closed && it.table_lock == table_lock && it.closer != transaction)
+        self.closures.iter().any(|it| it.keeps_out(table_lock, transaction))
     }
 
-    /// Notes that a transaction has ended, and returns the closers that were waiting only for it.
-    pub fn leave(&mut self, number: u64) -> Vec<(TransactionId, Ticket)> {
-        let emptied = self.closures.iter_mut().filter_map(|closure| {
+    pub fn is_behind(
+        &self,
+        table_lock: TableLock,
+        waiter: TransactionId,
+        closer: TransactionId,
+    ) -> bool {
+        self.closures.iter().any(|it| it.closer == closer && it.keeps_out(table_lock, waiter))
+    }
+
+    /// Notes that a transaction has left one table lock, or all, and returns the closers that were waiting only for it.
+    pub fn leave(
+        &mut self,
+        number: u64,
+        table_lock: Option<TableLock>,
+    ) -> Vec<(TransactionId, Ticket)> {
+        let is_left = |it: &&mut Closure| table_lock.is_none_or(|one| one == it.table_lock);
+        let emptied = self.closures.iter_mut().filter(is_left).filter_map(|closure| {
             let place = closure.inside.iter().position(|&it| it == number)?;
             closure.inside.swap_remove(place);
             closure.inside.is_empty().then_some((closure.closer, closure.ticket))
@@ -157,7 +179,7 @@ impl TableLocks {
     ) {
         for closure in &mut self.closures {
             closure.age += 1;
-            let Closure { table_lock, closer, ticket, is_closed, age, .. } = *closure;
+            let Closure { closer, ticket, age, .. } = *closure;
             waits.extend(closure.inside.iter().map(|&number| Wait {
                 waiter: closer,
                 ticket,
@@ -166,8 +188,7 @@ impl TableLocks {
                 behind: None,
             }));
             let behind = Some(ticket);
-            for (waiter, _, ticket) in entering.clone().filter(|it| is_closed && it.1 == table_lock)
-            {
+            for (waiter, _, ticket) in entering.clone().filter(|it| closure.keeps_out(it.1, it.0)) {
                 // It came after the table lock was closed.
                 waits.push(Wait { waiter, ticket, blocker: closer, age: age - 1, behind });
             }

@@ -59,6 +59,11 @@ pub trait Engine {
         None
     }
 
+    /// Whether the running request is a commit that waits for no other transaction any more. Costs no message.
+    fn is_past_locks(&self, _transaction: TransactionId) -> bool {
+        false
+    }
+
     /// What the transaction's requests have cost so far.
     fn cost(&self, transaction: TransactionId) -> Cost;
 

@@ -1,5 +1,11 @@
 //! Why a request failed.
 
+use std::time::Duration;
+
+/// A request that can't be stopped within this time takes its transaction with it. It is longer than
+/// the eviction of a dead owner takes.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(2);
+
 /// After any of these but `OutcomeUnknown`, the request has committed nothing and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
@@ -71,6 +77,11 @@ impl EngineError {
     /// that, the client's own transaction has not committed, and a retry loses nothing and does nothing twice.
     pub fn beside_client(self) -> EngineError {
         if matches!(self, Self::OutcomeUnknown(_)) { Self::Recovery } else { self }
+    }
+
+    /// Whether the client, or its `statement_timeout`, has told the statement to stop.
+    pub fn is_cancellation(self) -> bool {
+        matches!(self, Self::Cancelled | Self::StatementTimeout)
     }
 
     /// Whether it only says that the attempt has rested on something false.

@@ -127,6 +127,10 @@ impl Engine for Critical {
         critical(|| self.0.lock_wait(transaction))
     }
 
+    fn is_past_locks(&self, transaction: TransactionId) -> bool {
+        critical(|| self.0.is_past_locks(transaction))
+    }
+
     fn cost(&self, transaction: TransactionId) -> Cost {
         critical(|| self.0.cost(transaction))
     }

@@ -67,6 +67,10 @@ impl Engine for LocalEngine {
         self.hub.core.lock().shard.lock_wait(transaction)
     }
 
+    fn is_past_locks(&self, transaction: TransactionId) -> bool {
+        self.hub.core.lock().shard.is_past_locks(transaction)
+    }
+
     fn cost(&self, transaction: TransactionId) -> Cost {
         self.hub.core.lock().shard.cost(transaction)
     }

@@ -71,6 +71,10 @@ impl LiveShard {
         Some(self.services.now - self.transactions.get(id.number)?.waiting_since()?)
     }
 
+    pub fn is_past_locks(&self, id: TransactionId) -> bool {
+        self.transactions.get(id.number).is_some_and(|it| it.is_past_locks())
+    }
+
     pub fn awaited_row(&self, id: TransactionId) -> Option<&tidepool_protocol::RowKey> {
         self.transactions.get(id.number)?.awaited_row()
     }

@@ -106,6 +106,11 @@ impl Shard {
         self.live().filter(|live| live.incarnation() == transaction.node)?.lock_wait(transaction)
     }
 
+    pub fn is_past_locks(&self, transaction: TransactionId) -> bool {
+        let live = self.live().filter(|live| live.incarnation() == transaction.node);
+        live.is_some_and(|live| live.is_past_locks(transaction))
+    }
+
     pub fn cost(&self, transaction: TransactionId) -> Cost {
         let live = self.live().filter(|live| live.incarnation() == transaction.node);
         live.map_or(Cost::default(), |live| live.cost(transaction))

@@ -408,16 +408,19 @@ impl Transaction {
                 self.watch.note_stop(shard.now, error);
                 return self.stop_acquiring(shard, acquisition, error);
             }
-            Work::Committing(committing) if committing.stage == Stage::Validating => {
+            Work::Committing(committing) if committing.may_wait_for_others() => {
                 self.work = Work::Committing(committing);
                 return self.abort_commit(shard, error);
             }
-            work @ Work::Committing(_) => return self.work = work,
-            work @ (Work::Taking(_) | Work::DrawingKey(_) | Work::Unlocking { .. }) => {
+            work @ (Work::Committing(_)
+            | Work::Taking(_)
+            | Work::DrawingKey(_)
+            | Work::Unlocking { .. }) => {
                 self.watch.note_stop(shard.now, error);
                 return self.work = work;
             }
             Work::Closing(closing) => self.give_up_closing(shard, &closing),
+            Work::Entering { table_lock, .. } => self.release_closers(shard, Some(table_lock)),
             Work::Reading(reading) => reading.give_up(self),
             Work::Parked(Request::Commit(commit)) => self.turn_down(shard, &commit),
             Work::Suspended(acquisition) => self.drop_acquisition(shard, &acquisition),
@@ -428,8 +431,7 @@ impl Transaction {
             | Work::Scanning(_)
             | Work::Rewinding(_)
             | Work::Sampling(_)
-            | Work::Cutting(_)
-            | Work::Entering { .. } => {}
+            | Work::Cutting(_) => {}
         }
         self.reply(shard, Err(error));
     }

@@ -330,8 +330,15 @@ impl Transactions {
                 if let Some(admitted) = admitted.filter(|it| it.node == shard.me) {
                     self.with(admitted.number, |it| it.go_ahead(shard, table_lock));
                 }
-                let mut inside =
-                    self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
+                // With no ticket, the closer only tells of what it has already.
+                let is_ahead = |it: &Transaction| {
+                    matches!(it.work, Work::Entering { table_lock: awaited, .. } if awaited == table_lock)
+                        && ticket != Ticket::NONE
+                        && !shard.table_locks.is_behind(table_lock, it.id, closer)
+                };
+                let mut inside = self.numbers_where(|it| {
+                    it.id != closer && (it.entered.contains(&table_lock) || is_ahead(it))
+                });
                 // The closer may have been given a row of theirs already.
                 let are_ending = inside
                     .iter()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::Moment;
 use tidepool_cache::{Action, Ticket};
-use tidepool_protocol::{EngineError, Request};
+use tidepool_protocol::{EngineError, Request, STOP_PATIENCE};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
@@ -18,9 +18,6 @@ use crate::transactions::{Transaction, Work};
 pub const PAGE_PATIENCE_FACTOR: u32 = 3;
 /// Soundings are this many to a page's patience.
 const SOUNDINGS: u32 = 10;
-/// A request that can't be stopped within this time takes its transaction with it. It is longer than
-/// the eviction of a dead owner takes.
-const STOP_PATIENCE: Duration = Duration::from_secs(2);
 /// A commit that is stopped ends its transaction anyway. It waits only so that its locks are seen to be gone.
 const COMMIT_STOP_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -65,7 +62,9 @@ pub enum Due {
 impl Transaction {
     pub fn due(&self, shard: &Services) -> Option<Due> {
         let (now, patience) = (shard.now, shard.config.patience * PAGE_PATIENCE_FACTOR);
-        let asked_at = self.asked_at.filter(|_| self.failure.is_none());
+        // A commit counts as over once it lets go of its rows, which may be before its client hears.
+        let awaits_outcome = self.may_have_committed() && !self.parting.has_begun();
+        let asked_at = self.asked_at.filter(|_| self.failure.is_none() || awaits_outcome);
         let has_waited = |limit| asked_at.is_some_and(|asked_at| now - asked_at > limit);
         let is_silent = |limit| asked_at.is_some() && now - self.watch.last_answer > limit;
         let stop = self.watch.stop.filter(|_| asked_at.is_some());
@@ -76,6 +75,7 @@ impl Transaction {
         if let Some((reason, _)) = stop.filter(|(_, since)| now - *since > stop_patience) {
             return Some(Due::Failure(reason));
         }
+        // There is no `_`, so that a new kind of wait must be given its bound here.
         let is_overdue = match &self.work {
             // It may have waited long for a lock, and `stall` bounds the wait for the shard to open.
             Work::Parked(_) | Work::Suspended(_) if !shard.standing.is_open() => false,
@@ -89,20 +89,47 @@ impl Transaction {
                 return is_silent(patience / SOUNDINGS).then_some(Due::Sounding);
             }
             Work::Acquiring(_) => is_silent(patience),
-            Work::Committing(it) => it.stage == Stage::Validating && is_silent(patience),
+            Work::Committing(it) => match it.stage {
+                // It waits for another shard's log, of which `stall` knows nothing.
+                Stage::Forwarded => asked_at.is_some() && now - it.since > shard.config.patience,
+                Stage::Following
+                | Stage::Stamping
+                | Stage::Validating
+                | Stage::Logging
+                | Stage::Announcing
+                | Stage::Installing
+                | Stage::Reopening
+                | Stage::Recovering => is_silent(patience),
+            },
             Work::Idle | Work::Entering { .. } | Work::Closing(_) => false,
             // It may be waiting for the hold of a backup that has died to lapse.
             Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
                 has_waited(patience * 4)
             }
-
-            _ => has_waited(patience),
+            Work::Parked(_)
+            | Work::Following(_)
+            | Work::Stamping { .. }
+            | Work::Drawing(_)
+            | Work::DrawingKey(_)
+            | Work::Reading(_)
+            | Work::Scanning(_)
+            | Work::Rewinding(_)
+            | Work::Sampling(_)
+            | Work::Cutting(_)
+            | Work::Suspended(_)
+            | Work::Taking(_)
+            | Work::Unlocking { .. } => has_waited(patience),
         };
         is_overdue.then_some(Due::Failure(EngineError::NO_ANSWER))
     }
 
     pub fn do_what_is_due(&mut self, shard: &mut Services) {
+        let may_have_committed = self.may_have_committed();
         match (self.due(shard), &mut self.work) {
+            // Its client hears that the outcome is unknown, whatever has ended the wait.
+            (Some(Due::Failure(_)), _) if may_have_committed => {
+                self.fail(shard, EngineError::NO_ANSWER)
+            }
             (Some(Due::Failure(reason)), _) => {
                 self.reply(shard, Err(reason));
                 self.fail(shard, EngineError::NO_ANSWER);

@@ -54,6 +54,10 @@ impl Parting {
         self.releases.push((row.clone(), location, Locks::One(Ticket::NONE)));
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.tickets.is_some()
+    }
+
     pub fn awaits(&self, ticket: Ticket) -> bool {
         self.tickets.as_ref().is_some_and(|tickets| tickets.contains(&ticket))
     }

@@ -268,7 +268,12 @@ impl Transaction {
 
     pub fn leave_table_locks(&mut self, shard: &mut Services) {
         self.entered.clear();
-        for (closer, ticket) in shard.table_locks.leave(self.id.number) {
+        self.release_closers(shard, None);
+    }
+
+    /// Those of one table lock, or of all, need not wait for it any more.
+    pub fn release_closers(&self, shard: &mut Services, table_lock: Option<TableLock>) {
+        for (closer, ticket) in shard.table_locks.leave(self.id.number, table_lock) {
             let closed = TableLockMessage::Closed { closer: closer.number, ticket, is_empty: true };
             shard.send(closer.node, Message::TableLock(closed));
         }

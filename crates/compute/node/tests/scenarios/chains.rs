@@ -203,3 +203,18 @@ fn a_writer_whose_last_draw_is_lost_does_not_commit_ahead_of_its_follower() {
     assert_eq!(cluster.answer(first.id), Err(EngineError::Cascade));
     assert_eq!(second.commit(&mut cluster), Err(EngineError::Cascade));
 }
+
+#[test]
+fn a_forwarded_commit_waits_no_longer_for_the_sequencers_log_than_for_its_own() {
+    let mut cluster = hot_accounts();
+    let [mut first, mut second] = [2, 3].map(|node| Payment::begin_on(&mut cluster, node));
+    assert_eq!([first.take(&mut cluster, BANK), second.take(&mut cluster, BANK)], [0, 1]);
+    (cluster.stalled_logs, cluster.step_time) = (vec![1], 2 * cluster.step_time);
+    [&first, &second].into_iter().for_each(|it| it.start_commit(&mut cluster));
+    let answer = cluster.answer(second.id);
+    assert!(matches!(answer, Err(EngineError::OutcomeUnknown(_))), "{answer:?}");
+    cluster.end(second.id);
+    cluster.stalled_logs.clear();
+    cluster.rest();
+    assert_eq!(cluster.read_latest(3, BANK), Some(2));
+}

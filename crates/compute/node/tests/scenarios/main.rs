@@ -28,6 +28,7 @@ mod old_snapshots;
 mod one_lease;
 mod queues;
 mod retirement;
+mod slow_logs;
 mod split;
 mod survivors;
 mod table_locks;

@@ -1,5 +1,6 @@
-//! A table lock opens again, however its closer ends.
+//! A table lock opens again, however its closer ends, and those who wait keep their order.
 
+use tidepool_base::TransactionId;
 use tidepool_protocol::{EngineError, Reply, Request, TableLock, TableLockMode};
 
 use crate::cluster::{Cluster, commit, put};
@@ -66,4 +67,45 @@ fn a_closer_keeps_no_one_out_while_it_waits_for_a_demoted_node() {
     for latecomer in [1, 2, 3].map(|node| cluster.begin(node)) {
         assert_eq!(cluster.ask(latecomer, try_to_enter()), Err(EngineError::WouldWait));
     }
+}
+
+/// The waiter's shard hears of a second closer before it hears that the first has ended. Returns the waiter and the second.
+fn queue_behind_a_closer_whose_end_is_late(cluster: &mut Cluster) -> [TransactionId; 2] {
+    let [waiter, first, second] = [1, 2, 3].map(|node| cluster.begin(node));
+    cluster.ask(first, hold(TableLockMode::Exclusive)).unwrap();
+    cluster.submit(waiter, hold(TableLockMode::Shared));
+    cluster.submit(second, hold(TableLockMode::Exclusive));
+    cluster.slow_link = Some((2, 1));
+    cluster.end(first);
+    (0..40).for_each(|_| cluster.step());
+    [waiter, second]
+}
+
+#[test]
+fn a_waiter_goes_in_before_a_later_closer_and_a_latecomer_does_not() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let [waiter, second] = queue_behind_a_closer_whose_end_is_late(&mut cluster);
+    let latecomer = cluster.begin(1);
+    cluster.submit(latecomer, hold(TableLockMode::Shared));
+    cluster.slow_link = None;
+    let queue = [waiter, second, latecomer];
+    for (place, &next) in queue.iter().enumerate() {
+        cluster.rest();
+        for &later in &queue[place + 1..] {
+            let now = cluster.now;
+            assert_eq!(cluster.node(later.node.0).take_reply(now, later), None);
+        }
+        assert!(matches!(cluster.answer(next), Ok(Reply::Entered(_))));
+        cluster.end(next);
+    }
+}
+
+#[test]
+fn a_closer_does_not_wait_for_a_waiter_that_has_given_up() {
+    let mut cluster = Cluster::start(3, |_| {});
+    let [waiter, second] = queue_behind_a_closer_whose_end_is_late(&mut cluster);
+    let now = cluster.now;
+    cluster.node(1).cancel(now, waiter);
+    assert_eq!(cluster.answer(waiter), Err(EngineError::Cancelled));
+    assert!(matches!(cluster.answer(second), Ok(Reply::Entered(_))));
 }

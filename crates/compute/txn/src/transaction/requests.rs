@@ -170,10 +170,16 @@ impl Future for Asking<'_> {
             if std::mem::replace(has_slept, true) && may_wait {
                 engine.lock_wait(*id).into_iter().for_each(|it| interrupt.note_row_wait(it));
             }
-            if *is_interruptible && interrupt.watch(context.waker()).is_err() {
-                *is_interruptible = false;
-                engine.cancel(*id);
-                reply = engine.poll_reply(*id, context);
+            if *is_interruptible && let Err(reason) = interrupt.watch(context.waker()) {
+                if reason == EngineError::LockTimeout && engine.is_past_locks(*id) {
+                    // It is no reason to leave an outcome unknown. Its timer starts again.
+                    interrupt.note_row_wait(std::time::Duration::ZERO);
+                    interrupt.withdraw(reason);
+                } else {
+                    *is_interruptible = false;
+                    engine.cancel(*id);
+                    reply = engine.poll_reply(*id, context);
+                }
             }
         }
         reply.map(|reply| transaction.take_in(reply, may_wait))
