@@ -17,8 +17,8 @@ use crate::sequence::Supplies;
 use crate::snapshot::Succession;
 use crate::weight::Budget;
 use crate::{
-    Catalog, Errand, Object, ObjectId, PendingRows, Table, Viewer, VirtualSource, VirtualTable,
-    stored,
+    Catalog, Errand, Object, ObjectId, PendingRows, Table, Turns, Viewer, VirtualSource,
+    VirtualTable, stored,
 };
 
 /// What one thread keeps for all its databases.
@@ -52,7 +52,7 @@ pub struct CatalogCache {
     version: Cell<Option<SchemaVersion>>,
     /// For each table, its count of rebuilds and the oldest snapshot known to show that count.
     settled: RefCell<FxHashMap<ObjectId, (u32, Timestamp)>>,
-    pub(crate) loading: tokio::sync::Mutex<()>,
+    pub(crate) loading: Turns<()>,
     /// What slots follow of the database, and the schema version that was current before that was read.
     pub(crate) feed_scope: Cell<Option<(SchemaVersion, Option<crate::Scope>)>>,
     pub(crate) loader: Arc<Loader>,
@@ -107,7 +107,7 @@ impl CatalogCache {
             catalog: RefCell::new(Arc::new(empty)),
             version: Cell::new(None),
             settled: RefCell::default(),
-            loading: tokio::sync::Mutex::default(),
+            loading: Turns::default(),
             feed_scope: Cell::new(None),
             has_much_news: Cell::new(false),
             sources,
@@ -167,12 +167,11 @@ impl CatalogCache {
         let version = self.engine.schema_version();
         match self.cached_at(version) {
             Some(catalog) => Ok(catalog),
-            None => Box::pin(self.load(version)).await,
+            None => Box::pin(self.loading.take(async |()| self.load(version).await)).await,
         }
     }
 
     async fn load(&self, wanted: SchemaVersion) -> Result<Arc<Catalog>> {
-        let _turn = crate::unless_interrupted(self.loading.lock()).await?;
         if let Some(catalog) = self.cached_at(wanted) {
             return Ok(catalog);
         }

@@ -59,12 +59,25 @@ impl Errand {
 
     async fn request(&self, request: Request) -> Result<Reply> {
         self.engine.submit(self.id, request);
-        self.reply().await
+        self.outcome().await
+    }
+
+    /// If the running statement is cancelled, the engine stops the request, and says what has become of it.
+    async fn outcome(&self) -> Result<Reply> {
+        match unless_interrupted(self.reply()).await {
+            Ok(reply) => reply,
+            Err(reason) if reason.is_cancellation() => {
+                self.engine.cancel(self.id);
+                self.reply().await.map_err(|it| if it.is_cancellation() { reason } else { it })
+            }
+            Err(_) => self.reply().await,
+        }
     }
 
     /// For a request that only reads. After an error the errand must be dropped.
     async fn inquire(&self, request: Request) -> Result<Reply> {
-        unless_interrupted(self.request(request)).await?
+        self.engine.submit(self.id, request);
+        unless_interrupted(self.reply()).await?
     }
 
     async fn reply(&self) -> Result<Reply> {
@@ -248,7 +261,7 @@ impl Errand {
 
     fn submit(self, commit: Commit) -> impl Future<Output = Result<bool>> + use<> {
         self.engine.submit(self.id, Request::Commit(commit));
-        async move { Ok(self.reply().await? == Reply::Committed) }
+        async move { Ok(self.outcome().await? == Reply::Committed) }
     }
 }
 

@@ -6,12 +6,12 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidepool_base::{Timestamp, mark, planted};
 use tidepool_txn::EngineError;
-use tidepool_types::Result;
+use tidepool_types::{Result, SqlError};
 
 use crate::definitions::{Changes, Definitions, Topic};
 use crate::news::News;
 use crate::stored::{self, CURTAIN, SHARED};
-use crate::{Errand, ObjectId, type_links, unless_interrupted};
+use crate::{Errand, ObjectId, Turns, type_links};
 
 /// A node's copies of the databases that its clients use.
 #[derive(Default)]
@@ -31,7 +31,7 @@ impl SharedCatalogs {
 
 pub(crate) struct Loader {
     database: ObjectId,
-    newest: tokio::sync::Mutex<Option<Arc<Loaded>>>,
+    newest: Turns<Option<Arc<Loaded>>>,
 }
 
 /// Just what one snapshot shows.
@@ -48,14 +48,16 @@ impl Loader {
     pub async fn load(&self, errand: &Errand) -> Result<Arc<Loaded>> {
         let snapshot = errand.snapshot().await?;
         let news = News::read(errand, snapshot).await?;
-        let mut newest = unless_interrupted(self.newest.lock()).await?;
-        let loaded = match &*newest {
-            Some(known) if known.snapshot >= snapshot || known.news.keys == news.keys => {
-                known.clone()
-            }
-            known => Arc::new(self.read(errand, snapshot, news, known.as_deref()).await?),
-        };
-        *newest = Some(loaded.clone());
+        let loading = self.newest.take(async |newest| {
+            let loaded = match &*newest {
+                Some(known) if known.snapshot >= snapshot || known.news.keys == news.keys => {
+                    known.clone()
+                }
+                known => Arc::new(self.read(errand, snapshot, news, known.as_deref()).await?),
+            };
+            Ok::<_, SqlError>(newest.insert(loaded).clone())
+        });
+        let loaded = loading.await?;
         match loaded.definitions.get(self.database) {
             Some(_) => Ok(loaded),
             // It was dropped just as this connection logged in.
@@ -70,7 +72,7 @@ impl Loader {
         snapshot: Timestamp,
     ) -> Result<Arc<Definitions>> {
         let news = News::read(errand, snapshot).await?;
-        let known = unless_interrupted(self.newest.lock()).await?.clone();
+        let known = self.newest.take(async |newest| Ok::<_, SqlError>(newest.clone())).await?;
         match known {
             Some(known) if known.news.keys == news.keys => Ok(known.definitions.clone()),
             known => Ok(self.read(errand, snapshot, news, known.as_deref()).await?.definitions),

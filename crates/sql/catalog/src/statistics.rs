@@ -150,6 +150,8 @@ impl Statistics {
     }
 }
 
+const PLAN_PATIENCE: Duration = Duration::from_secs(5);
+
 /// A thread's samples.
 #[derive(Default)]
 pub(crate) struct Samples {
@@ -169,14 +171,22 @@ struct Kept {
 }
 
 impl CatalogCache {
+    /// For a plan, which can do without them. Its statement may need none of the pages that the sample waits for.
+    pub async fn statistics(&self, table: &Table) -> Option<Arc<Statistics>> {
+        tokio::time::timeout(PLAN_PATIENCE, self.required_statistics(table)).await.ok()?.ok()
+    }
+
     /// A table's statistics. They stay the same `Arc` while the
     /// table stays about the same size and is not analyzed, so that plans can be kept as long.
-    pub async fn statistics(&self, table: &Table) -> Option<Arc<Statistics>> {
+    pub async fn required_statistics(
+        &self,
+        table: &Table,
+    ) -> tidepool_types::Result<Arc<Statistics>> {
         let (analyses, now) = (table.annotations.analyses, Instant::now());
         let old = match self.samples.of_tables.borrow_mut().get_mut(&table.tree) {
             Some(kept) if kept.analyses != analyses => None,
             Some(kept) if now - kept.taken_at < kept.lifetime => {
-                return Some(kept.statistics.clone());
+                return Ok(kept.statistics.clone());
             }
             // Other sessions go on with the old sample meanwhile.
             Some(kept) => {
@@ -185,7 +195,7 @@ impl CatalogCache {
             }
             None => None,
         };
-        let new = Arc::new(Box::pin(self.sample(table)).await.ok()?);
+        let new = Arc::new(Box::pin(self.sample(table)).await?);
         let (statistics, lifetime) = match old {
             Some((old, lifetime)) if old.is_like(&new) => {
                 // The values may have changed although their number has not.
@@ -206,7 +216,7 @@ impl CatalogCache {
             table.tree,
             Kept { statistics: statistics.clone(), analyses, taken_at: now, lifetime },
         );
-        Some(statistics)
+        Ok(statistics)
     }
 
     /// [`Self::statistics`] for each. The samples that are due are taken side by side.

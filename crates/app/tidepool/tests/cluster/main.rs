@@ -94,6 +94,7 @@ mod standby_sessions;
 mod stores;
 mod strangers;
 mod stuck_logs;
+mod stuck_pages;
 mod takeovers;
 mod threads;
 mod thresholds;

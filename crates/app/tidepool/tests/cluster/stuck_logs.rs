@@ -49,3 +49,44 @@ fn a_timeout_ends_a_wait_for_definitions_that_are_being_committed() {
     nodes.iter().flat_map(|(relays, _)| relays).for_each(Relay::heal);
     eventually("they go on", || clients[0].query("TABLE kept").lines() == ["SELECT 0"]);
 }
+
+#[test]
+fn a_timeout_ends_every_wait_for_the_log_and_a_lock_timeout_none() {
+    let cluster = start("--nodes 1 --threads 1");
+    let (relays, _running) = behind_relays(&cluster, "node0");
+    let fill = "INSERT INTO t SELECT repeat('x', 200) FROM generate_series(1, 5000)";
+    let spilled = format!(
+        "BEGIN; SET LOCAL max_parallel_workers = 0; SET LOCAL tidepool.transaction_memory = '64kB'; {fill}"
+    );
+    raw(&cluster, 0).query("CREATE TABLE t (note text)").lines();
+    for (before, statement, error) in [
+        ("INSERT INTO t VALUES ('')", "INSERT INTO t VALUES ('')", "ERROR 08007"),
+        (&spilled, fill, "ERROR 57014"),
+    ] {
+        let mut client = raw(&cluster, 0);
+        client.query(before).lines();
+        client.query("SET statement_timeout = '1s'").lines();
+        relays.iter().for_each(Relay::cut_logs);
+        // Without a timeout the wait ends after 10 s.
+        assert!(!client.query(statement).send().is_silent_for(Duration::from_secs(8)));
+        let answer = client.lines().pop().unwrap();
+        // A commit may still have been outside the log.
+        assert!([error, "ERROR 57014"].contains(&answer.as_str()), "{statement}: {answer}");
+        relays.iter().for_each(Relay::heal);
+        eventually("it commits again", || {
+            client.query("ROLLBACK; INSERT INTO t VALUES ('')").lines().pop().unwrap()
+                == "INSERT 0 1"
+        });
+    }
+
+    let mut client = raw(&cluster, 0);
+    client.query("SET lock_timeout = '1s'").lines();
+    relays.iter().for_each(Relay::cut_logs);
+    let is_logging =
+        client.query("INSERT INTO t VALUES ('')").send().is_silent_for(Duration::from_secs(4));
+    relays.iter().for_each(Relay::heal);
+    assert_eq!(
+        client.lines().pop().unwrap(),
+        if is_logging { "INSERT 0 1" } else { "ERROR 55P03" }
+    );
+}

@@ -220,16 +220,18 @@ impl CatalogCache {
     }
 
     async fn read_feed_scope(&self, wanted: SchemaVersion) -> Result<Option<Scope>> {
-        let _turn = crate::unless_interrupted(self.loading.lock()).await?;
-        if let Some(scope) = self.feed_scope_at(wanted) {
-            return Ok(scope);
-        }
-        let (errand, version) = (Errand::begin(&self.engine)?, self.engine.schema_version());
-        let scope = FeedState::read(&errand).await?.scopes.get(&self.database).copied();
-        if scope.is_some() {
-            begin_recording(errand).await?;
-        }
-        self.feed_scope.set(Some((version, scope)));
-        Ok(scope)
+        let reading = self.loading.take(async |()| {
+            if let Some(scope) = self.feed_scope_at(wanted) {
+                return Ok(scope);
+            }
+            let (errand, version) = (Errand::begin(&self.engine)?, self.engine.schema_version());
+            let scope = FeedState::read(&errand).await?.scopes.get(&self.database).copied();
+            if scope.is_some() {
+                begin_recording(errand).await?;
+            }
+            self.feed_scope.set(Some((version, scope)));
+            Ok(scope)
+        });
+        reading.await
     }
 }

@@ -19,7 +19,7 @@ use tidepool_txn::{Engine, SchemaVersion, Values};
 use tidepool_types::Result;
 
 use super::{Counter, largest_block};
-use crate::{Errand, Sequence};
+use crate::{Errand, Sequence, Turns};
 
 /// While fewer values than this are drawn within [`DEMAND_WINDOW`], a node draws them one at a
 /// time.
@@ -59,7 +59,7 @@ struct Supply {
     /// The value after the last block that this node drew.
     drawn_until: Option<i64>,
     /// Held while drawing, so that one errand serves all who wait.
-    drawing: Arc<tokio::sync::Mutex<()>>,
+    drawing: Arc<Turns<()>>,
     /// How often [`Supplies::once_for_all`] has finished its work.
     rounds: u64,
 }
@@ -96,22 +96,24 @@ impl Supplies {
         version: SchemaVersion,
     ) -> Result<Taken> {
         let drawing = self.with(sequence, |supply| supply.drawing.clone());
-        let _turn = drawing.lock().await;
-        loop {
-            if let Some(taken) = self.try_take(sequence, version) {
-                return Ok(taken);
+        let taking = drawing.take(async |()| {
+            loop {
+                if let Some(taken) = self.try_take(sequence, version) {
+                    return Ok(taken);
+                }
+                let version = engine.schema_version();
+                let errand = Errand::begin(engine)?;
+                if self.with(sequence, |supply| supply.blocks.is_empty()) {
+                    // Each connection that waits for a turn holds a reference.
+                    let waiting = || Arc::strong_count(&drawing) as u64 - 1;
+                    self.restock(errand, sequence, version, waiting).await?;
+                } else {
+                    let counter = Counter::lock(&errand, sequence).await?;
+                    self.with(sequence, |supply| supply.verify(counter.resets, version));
+                }
             }
-            let version = engine.schema_version();
-            let errand = Errand::begin(engine)?;
-            if self.with(sequence, |supply| supply.blocks.is_empty()) {
-                // Each connection that waits for a turn holds a reference.
-                let waiting = || Arc::strong_count(&drawing) as u64 - 1;
-                self.restock(errand, sequence, version, waiting).await?;
-            } else {
-                let counter = Counter::lock(&errand, sequence).await?;
-                self.with(sequence, |supply| supply.verify(counter.resets, version));
-            }
-        }
+        });
+        taking.await
     }
 
     /// Does `work`, unless another of the node's connections finishes the same while this one waits for its turn.
@@ -121,12 +123,14 @@ impl Supplies {
         work: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let (drawing, seen) = self.with(sequence, |supply| (supply.drawing.clone(), supply.rounds));
-        let _turn = drawing.lock().await;
-        if self.with(sequence, |supply| supply.rounds) == seen {
-            work.await?;
-            self.with(sequence, |supply| supply.rounds += 1);
-        }
-        Ok(())
+        let working = drawing.take(async |()| {
+            if self.with(sequence, |supply| supply.rounds) == seen {
+                work.await?;
+                self.with(sequence, |supply| supply.rounds += 1);
+            }
+            Ok(())
+        });
+        working.await
     }
 
     /// Draws the next block, unless the sequence may have been altered since schema version
@@ -138,7 +142,7 @@ impl Supplies {
         version: SchemaVersion,
     ) {
         let drawing = self.with(sequence, |supply| supply.drawing.clone());
-        let (Ok(_turn), Ok(errand)) = (drawing.try_lock(), Errand::begin(engine)) else { return };
+        let (Some(_turn), Ok(errand)) = (drawing.try_lock(), Errand::begin(engine)) else { return };
         if errand.try_enter(sequence.id.table_lock()) == Some(version) {
             _ = self.restock(errand, sequence, version, || 1).await;
         }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, RowBatch, TreeId, planted};
 use tidepool_catalog::{Errand, Table};
-use tidepool_query::workers::{Job, Packet, Team, decode, decode_brief, encode, is_loss};
+use tidepool_query::workers::{
+    Job, Packet, Team, decode, decode_brief, encode, is_loss, is_overdue,
+};
 use tidepool_query::{Host, IndexProgress, TableLayout};
 use tidepool_types::{Result, SqlError};
 
@@ -95,6 +97,7 @@ impl Ddl<'_> {
                     return Err(duplicate(self, table, recipe.activity(), tree, &key, &row));
                 }
                 Ok(_) => return Ok(true),
+                Err(error) if is_overdue(&error) => return Err(error),
                 Err(error) => error,
             };
             self.transaction.catch_breath().await?;

@@ -23,7 +23,10 @@ pub async fn rows(host: &mut dyn Host) -> Result<Vec<Vec<Value>>> {
         let mut samples = Vec::<Arc<Statistics>>::new();
         for each in catalog.descendants_of(table.id).into_iter().chain([table]) {
             if each.partitioning.is_none() {
-                samples.extend(cache.statistics(each).await);
+                match cache.required_statistics(each).await {
+                    Err(error) if error.engine == Some(tidepool_txn::EngineError::TreeDropped) => {}
+                    sample => samples.push(sample?),
+                }
             }
         }
         let is_parent = table.partitioning.is_some();

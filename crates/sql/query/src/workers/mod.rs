@@ -101,6 +101,11 @@ pub fn is_loss(error: &SqlError) -> bool {
     error.engine == Some(EngineError::Recovery) && error.message == LOSS
 }
 
+/// Whether a worker has waited in vain. The statement must then fail, since whoever did the work again would wait as long.
+pub fn is_overdue(error: &SqlError) -> bool {
+    error.engine == Some(EngineError::NO_ANSWER)
+}
+
 fn loss() -> SqlError {
     let mut error = SqlError::from(EngineError::Recovery);
     error.message = LOSS.to_owned();

@@ -55,6 +55,8 @@ pub(super) enum Letter {
     /// The worker's node can't serve.
     Lost,
     Stop,
+    /// The worker has waited for as long as any request does.
+    Overdue,
 }
 
 pub struct PostOffice {

@@ -14,7 +14,7 @@ use tidepool_types::{Result, SqlError};
 
 use super::dealer::{Dealer, Want};
 use super::office::{Address, Envelope, LEADER, Letter, PostOffice};
-use super::{Contract, Job, encode_brief, loss};
+use super::{Contract, Job, encode_brief, is_overdue, loss};
 use crate::Host;
 
 /// About how much may be on its way to one member, from all the others together.
@@ -80,6 +80,7 @@ impl Port {
             Letter::Finished => self.finished += 1,
             Letter::Failed(error) => self.fail(error),
             Letter::Lost => self.fail(loss()),
+            Letter::Overdue => self.fail(EngineError::NO_ANSWER.into()),
             Letter::Stop => self.fail(EngineError::Cancelled.into()),
             Letter::Start => unreachable!("it is for the office"),
         }
@@ -249,6 +250,7 @@ impl Team {
         let has_failed_already = self.port.borrow().failure.is_some();
         let letter = match outcome {
             Ok(()) => Letter::Finished,
+            Err(error) if is_overdue(&error) => Letter::Overdue,
             Err(error) => match error.engine {
                 Some(EngineError::NotServing(_) | EngineError::Recovery) => Letter::Lost,
                 _ if has_failed_already => Letter::Lost,

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tidepool_base::{
     Change, Field, Fields, Incarnation, Key, KeyRange, Row, Timestamp, TransactionId, TreeId,
 };
-use tidepool_catalog::{Errand, unless_interrupted};
+use tidepool_catalog::{Errand, Turns};
 use tidepool_txn::{Engine, EngineError, Interrupt, Premise, RowKey, Transaction, Write};
 
 use super::listeners::{self, Channel};
@@ -133,7 +133,7 @@ fn size_bytes(notification: &Notification) -> usize {
 pub(crate) struct Inbox {
     state: Mutex<State>,
     reads_begun: AtomicU64,
-    reader: tokio::sync::Mutex<Reader>,
+    reader: Turns<Reader>,
 }
 
 #[derive(Default)]
@@ -284,7 +284,15 @@ impl Inbox {
     /// Hands out every row that was committed before the call.
     pub(crate) async fn read(&self, engine: &Rc<dyn Engine>) -> Result<()> {
         let begun_before = self.reads_begun.load(SeqCst);
-        let mut reader = unless_interrupted(self.reader.lock()).await?;
+        self.reader.take(async |reader| self.read_in_turn(engine, reader, begun_before).await).await
+    }
+
+    async fn read_in_turn(
+        &self,
+        engine: &Rc<dyn Engine>,
+        reader: &mut Reader,
+        begun_before: u64,
+    ) -> Result<()> {
         let address = self.state.lock().live_address(engine);
         let Some(address) = address.filter(|_| reader.finished <= begun_before) else {
             return Ok(());

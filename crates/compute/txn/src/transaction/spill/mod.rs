@@ -223,9 +223,17 @@ impl Transaction {
     }
 
     /// Comes before a rollback gives up locks. A blind write relies on its row's lock until it has landed.
+    /// If a statement that was told to stop can't wait that out, it takes its transaction with it.
     pub(super) async fn land_batches(&self) -> Result<()> {
-        let landed = self.wait_for_batches_unless(0, |reason| reason == EngineError::Terminated);
-        landed.await.map_err(|error| self.fail(error))
+        let is_termination = |reason| reason == EngineError::Terminated;
+        let stops_for = |reason: EngineError| reason.is_cancellation() || is_termination(reason);
+        let mut landed = self.wait_for_batches_unless(0, stops_for).await;
+        if landed.is_err_and(EngineError::is_cancellation) && self.failure().is_none() {
+            let landing = self.wait_for_batches_unless(0, is_termination);
+            let in_time = tokio::time::timeout(tidepool_protocol::STOP_PATIENCE, landing).await;
+            landed = in_time.unwrap_or(Err(EngineError::NO_ANSWER));
+        }
+        landed.map_err(|error| self.fail(error))
     }
 
     async fn wait_for_batches_unless(

@@ -13,7 +13,7 @@ use super::piece::Piece;
 use super::suitability::{program_for_workers, trees_in_use, with_present_partitions};
 use super::worker::{Done, Outcome, PIECES, WITHDRAWAL};
 use crate::node::{Modify, Node};
-use crate::workers::{Job, Team, decode, encode};
+use crate::workers::{Job, Team, decode, encode, is_overdue};
 use crate::{Host, TableLayout};
 
 /// One that is landing, one to work on, and the next.
@@ -161,7 +161,11 @@ impl Crew {
                 packet => Ok(packet),
             };
             self.transaction.interrupt().check()?;
-            let Ok(packet) = packet else { return Ok(News::Failure) };
+            let packet = match packet {
+                Ok(packet) => packet,
+                Err(error) if is_overdue(&error) => return Err(error),
+                Err(_) => return Ok(News::Failure),
+            };
             if let Some(packet) = packet {
                 let (id, report): (PieceId, Outcome) = decode(&packet.bytes)?;
                 self.loads[packet.from] -= 1;

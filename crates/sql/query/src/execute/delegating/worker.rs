@@ -57,7 +57,7 @@ pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
                 .with_lock_patience(LOCK_PATIENCE, write_piece(&mut write, piece, &mut run, host));
             let goes_on = !has_failed
                 && transaction.begin_piece(id, first_open, only_inserts && is_hopeful).is_ok();
-            let ended = if goes_on { work.await.ok() } else { None };
+            let ended = if goes_on { leave_failure_to_leader(work.await)? } else { None };
             (has_failed, written) = (ended.is_none(), Some((id, ended)));
         }
         if let Some((id, ended)) = std::mem::replace(&mut unreported, written) {
@@ -74,6 +74,13 @@ pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
             );
             has_failed |= !is_good;
         }
+    }
+}
+
+fn leave_failure_to_leader<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if crate::workers::is_overdue(&error) => Err(error),
+        other => Ok(other.ok()),
     }
 }
 

@@ -17,7 +17,7 @@ use crate::execute::operator::{Cursor, Operator};
 use crate::execute::run::Run;
 use crate::execute::wait::{Errand, Halt, Step};
 use crate::node::{Aggregate, Gather, Kind, Node};
-use crate::workers::{Job, Team, is_loss};
+use crate::workers::{Job, Team, is_loss, is_overdue};
 
 const MAX_TEAMS: usize = 3;
 
@@ -45,7 +45,9 @@ impl<'p> Gathering<'p> {
             let Err(error) = self.try_team(run, host).await else { break };
             host.transaction().interrupt().check()?;
             host.transaction().failure().map_or(Ok(()), Err)?;
-            if !is_loss(&error) {
+            if is_overdue(&error) {
+                return Err(error);
+            } else if !is_loss(&error) {
                 // Its message may quote a row that the statement would never show.
                 host.debug(format_args!(
                     "running without workers: one has failed with {}",
