@@ -18,6 +18,8 @@ use crate::config::Config;
 const USUAL_WAIT: f64 = 2.5;
 /// and no page waits longer than this.
 const LONGEST_WAIT: u32 = 3;
+/// While some log is long, whatever the lag. Commits may be waiting for room in it.
+const LONGEST_HURRIED_WAIT: Duration = Duration::from_millis(500);
 
 /// Entries are stale if the page is gone, or due at another time.
 #[derive(Default)]
@@ -49,7 +51,8 @@ impl Rota {
         let pages_per_lag = (queued as f64 / USUAL_WAIT).max(config.most_punctual_pages as f64);
         let earned = (pages_per_lag * elapsed.div_duration_f64(lag)).min(queued as f64);
         self.ration = self.ration.clamp(0.0, 1.0) + earned;
-        self.due_by = now + if is_hurried { lag * 7 / 8 } else { Duration::ZERO };
+        let hurried_wait = (lag / 8).min(LONGEST_HURRIED_WAIT);
+        self.due_by = now + if is_hurried { lag - hurried_wait } else { Duration::ZERO };
         self.grace = if is_rationed { lag * (LONGEST_WAIT - 1) } else { Duration::ZERO };
     }
 
@@ -101,5 +104,20 @@ mod tests {
         assert_eq!(longest(waits(500, false)), [12, 4]);
         assert_eq!(longest(waits(500, true)), [1, 1]);
         assert_eq!(waits(500, false)[0][700_000], 10);
+    }
+
+    #[test]
+    fn a_long_log_does_not_wait_for_a_long_lag() {
+        let config = Config { checkpoint_lag: Duration::from_secs(600), ..Config::default() };
+        let mut rota = Rota::default();
+        rota.add_routine(
+            Moment::ZERO + config.checkpoint_lag,
+            PageId { tree: TreeId(0), number: 0 },
+        );
+        let written = [false, true].map(|is_hurried| {
+            rota.begin_step(Moment::ZERO + Duration::from_secs(1), &config, is_hurried);
+            rota.take_due().len()
+        });
+        assert_eq!(written, [0, 1]);
     }
 }
