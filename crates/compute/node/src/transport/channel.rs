@@ -44,6 +44,8 @@ const LINGER: Duration = Duration::from_millis(10);
 const PROMPT_AFTER: Duration = Duration::from_millis(40);
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// A peer is as good as silent if it is heard, and yet its next frame has not come for this long.
+const SUSPECT_AFTER_GAP: Duration = Duration::from_secs(2);
 /// A node that has just joined has all its shards to start and all its links to make.
 pub const TIME_TO_CONNECT: Duration = Duration::from_secs(4);
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -120,6 +122,8 @@ pub struct Channel {
     unfinished: Vec<u8>,
     bytes_to_acknowledge: usize,
     silence: Duration,
+    /// How long the next frame has been missing. Like `silence`, it leaves out this node's own pauses.
+    standstill: Duration,
     is_heard: bool,
     stopwatch: Stopwatch,
 }
@@ -283,7 +287,7 @@ impl Channel {
 
         let is_next = number == self.received + 1 && !sections.is_empty();
         if is_next || self.announced == self.received {
-            self.gap_since = now;
+            (self.gap_since, self.standstill) = (now, Duration::ZERO);
         }
         self.announced = self.announced.max(number);
         self.received += u64::from(is_next);
@@ -329,15 +333,20 @@ impl Channel {
         self.is_urgent |= self.stopwatch.is_due(now) && is_quiet || self.is_due(now);
     }
 
-    /// Says whether it is time to complain of the peer's silence.
+    /// Says whether it is time to complain of the peer's silence, or that its frames don't get through.
     pub fn count_silence(&mut self, elapsed: Duration) -> bool {
-        self.silence += elapsed.min(MAX_TICK);
-        let is_suspect =
-            self.silence >= if self.is_heard { SUSPECT_AFTER } else { TIME_TO_CONNECT };
-        if is_suspect {
-            self.silence -= SUSPECT_AGAIN_AFTER;
-        }
-        is_suspect
+        let count = |wait: &mut Duration, limit| {
+            *wait += elapsed.min(MAX_TICK);
+            let is_suspect = *wait >= limit;
+            if is_suspect {
+                *wait -= SUSPECT_AGAIN_AFTER;
+            }
+            is_suspect
+        };
+        let is_stuck =
+            self.announced > self.received && count(&mut self.standstill, SUSPECT_AFTER_GAP);
+        count(&mut self.silence, if self.is_heard { SUSPECT_AFTER } else { TIME_TO_CONNECT })
+            || is_stuck
     }
 
     pub fn report(&self) -> PeerReport {
@@ -376,5 +385,28 @@ mod tests {
             receiver.receive(&bytes, now, |it| arrived.push(it.to_vec()));
         });
         assert_eq!(arrived, [section]);
+    }
+
+    #[test]
+    fn a_peer_is_suspect_if_only_its_small_frames_arrive() {
+        let is_ever_suspect = |largest_bytes| {
+            let (one, other, mut now) = (Incarnation(1), Incarnation(2), Moment::ZERO);
+            let (mut sender, mut receiver) = (Channel::new(one, other), Channel::new(other, one));
+            sender.send(&[0; 2000], Urgency::Now, false, now);
+            let pass = |from: &mut Channel, to: &mut Channel, now| {
+                from.transmit(now, &mut |Frame { bytes, .. }| {
+                    if bytes.len() <= largest_bytes {
+                        to.receive(&bytes, now, |_| {});
+                    }
+                })
+            };
+            (0..100).any(|_| {
+                now += MAX_TICK;
+                pass(&mut sender, &mut receiver, now);
+                pass(&mut receiver, &mut sender, now);
+                receiver.count_silence(MAX_TICK)
+            })
+        };
+        assert_eq!([1400, 9000].map(is_ever_suspect), [true, false]);
     }
 }

@@ -74,6 +74,16 @@ struct Flow {
     in_flight_bytes: usize,
     /// All that is queued may wait for company.
     is_gathering: bool,
+    setback: Option<Setback>,
+}
+
+/// A run of lost calls, which ends when what was lost gets through. Answers to other calls prove
+/// nothing, since a path may pass only small packets.
+struct Setback {
+    first_loss: Moment,
+    last_loss: Moment,
+    /// The first call since, which asks again.
+    retry: Option<u64>,
 }
 
 /// Reads count by what they bring back, so that the window bounds replies too.
@@ -98,6 +108,9 @@ impl Flow {
             bytes += cost(&self.queue[count].1);
             count += 1;
         }
+        if let Some(setback) = &mut self.setback {
+            setback.retry.get_or_insert(number);
+        }
         self.in_flight.push_back((number, bytes));
         self.in_flight_bytes += bytes;
         self.queued_bytes -= bytes;
@@ -108,13 +121,19 @@ impl Flow {
         self.in_flight.binary_search_by_key(&number, |(call, _)| *call).ok()
     }
 
-    fn finish_call(&mut self, number: u64, oldest_owed: u64) -> bool {
+    fn finish_call(&mut self, now: Moment, number: u64, oldest_owed: u64) -> bool {
         let answered = self.position_of(number).and_then(|at| self.in_flight.remove(at));
         self.in_flight_bytes -= answered.map_or(0, |(_, bytes)| bytes);
         let mut has_lost = false;
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(call, _)| *call < oldest_owed) {
             self.in_flight_bytes -= bytes;
             has_lost = true;
+        }
+        let is_idle = self.queue.is_empty() && self.in_flight.is_empty();
+        self.setback.take_if(|it| it.retry == Some(number) || is_idle && !has_lost);
+        if has_lost {
+            let first_loss = self.setback.as_ref().map_or(now, |it| it.first_loss);
+            self.setback = Some(Setback { first_loss, last_loss: now, retry: None });
         }
         has_lost
     }
@@ -221,15 +240,18 @@ impl Channel {
     /// Returns whether earlier requests, or their responses, were lost.
     pub fn finish_call(&mut self, now: Moment, number: u64, oldest_owed: u64) -> bool {
         self.next_reply = self.next_reply.max(number + 1);
-        let has_lost = self.flows.each_mut().map(|flow| flow.finish_call(number, oldest_owed));
+        let has_lost = self.flows.each_mut().map(|flow| flow.finish_call(now, number, oldest_owed));
         let is_waiting = self.next_reply < self.next_call
             || self.flows.iter().any(|flow| !flow.in_flight.is_empty());
         self.waiting_since = is_waiting.then_some(now);
         has_lost.contains(&true)
     }
 
+    /// To lose the same requests again and again counts as silence.
     pub fn silent_for(&self, now: Moment) -> Duration {
-        self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+        let silence = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        let setbacks = self.flows.iter().flat_map(|flow| &flow.setback);
+        setbacks.map(|it| it.last_loss - it.first_loss).fold(silence, Ord::max)
     }
 
     pub fn is_overdue(&self, now: Moment) -> bool {
@@ -244,5 +266,31 @@ impl Channel {
 
     pub fn is_responsive(&self, now: Moment) -> bool {
         self.abstention.is_none() && self.silent_for(now) < SILENCE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_that_answers_only_probes_is_overdue_until_the_request_gets_through() {
+        let (mut channel, mut now) = (Channel::default(), Moment::ZERO);
+        let append = |channel: &mut Channel, now| {
+            let request = Request::Append { index: 0, entry: vec![0; 2000].into(), durable: 0 };
+            channel.push(Ticket(0), request, false);
+            channel.start_call(now, 1 << 20).0
+        };
+        let overdue = [(); 30].map(|()| {
+            now += PROBE_INTERVAL;
+            append(&mut channel, now);
+            let (probe, _) = channel.start_call(now, 1 << 20);
+            assert!(channel.finish_call(now, probe, probe));
+            channel.is_overdue(now)
+        });
+        assert!(!overdue[10] && overdue[29]);
+        let number = append(&mut channel, now);
+        channel.finish_call(now, number, number);
+        assert!(channel.is_prompt(now));
     }
 }
