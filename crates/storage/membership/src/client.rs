@@ -85,7 +85,7 @@ struct Outside {
 impl Outside {
     fn unreached<'a>(&self, now: Moment, state: &'a State) -> impl Iterator<Item = &'a Member> {
         let members = state.view.members.iter();
-        members.filter(move |it| !self.probes.has_reached(now, &it.name, Some(it.incarnation)))
+        members.filter(move |it| !self.probes.has_reached_member(now, it))
     }
 }
 
@@ -333,7 +333,7 @@ impl LeaseClient {
         let appeal = Appeal {
             identity: self.identity.clone(),
             unreached: unreached.collect(),
-            reached: names.filter(|name| outside.probes.has_reached(now, name, None)).collect(),
+            reached: names.filter(|name| outside.probes.has_reached_outsider(now, name)).collect(),
         };
         let is_kept_out = !appeal.unreached.is_empty();
         (is_kept_out && self.obstacle_besides_members(now, outside).is_none()).then_some(appeal)

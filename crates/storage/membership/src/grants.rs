@@ -56,15 +56,15 @@ impl Grantor {
         self.electorate = electorate;
     }
 
-    /// Answers a renewal that was sent at `sent_nanos` on the node's clock.
+    /// Answers a renewal that was sent at `sent_nanos` on the node's clock. `revision` is the last that is known to be committed.
     pub fn grant(
         &mut self,
         now: Moment,
         incarnation: Incarnation,
         sent_nanos: u64,
+        revision: u64,
     ) -> Option<Grant> {
-        let State { cluster, revision, .. } = self.logged;
-        let cluster = cluster.filter(|_| self.logged.member(incarnation).is_some())?;
+        let cluster = self.logged.cluster.filter(|_| self.logged.member(incarnation).is_some())?;
         if self.surrendered.contains(&incarnation) {
             return None;
         }

@@ -270,7 +270,7 @@ impl Keeper {
         let lease = self.reign.as_ref().and_then(|reign| reign.leases.get(&incarnation));
         match lease.is_some_and(|lease| lease.standing == Standing::Ended) {
             true => None,
-            false => self.grantor.grant(now, incarnation, request.sent_nanos),
+            false => self.grantor.grant(now, incarnation, request.sent_nanos, self.state.revision),
         }
     }
 

@@ -80,8 +80,7 @@ pub(crate) struct Grant {
     pub cluster: ClusterId,
     pub incarnation: Incarnation,
     pub sent_nanos: u64,
-    /// Of the voter's whole log. The grant counts only for a node that has seen as much, so a lease
-    /// bounds how stale a view can be.
+    /// The last that the voter knows to be committed. The grant counts only for a node that has seen as much.
     pub revision: u64,
     pub voter: StoreId,
     pub electorate: Electorate,

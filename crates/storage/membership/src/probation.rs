@@ -85,11 +85,13 @@ impl Probation {
         if record.failures < 2 {
             return None;
         }
-        let gap = now - std::mem::replace(&mut record.last_event, now);
-        let broken =
-            record.trial.take_if(|it| it.token != application.token || gap >= APPLICATION_GAP);
+        let broken = record.trial.take_if(|_| now - record.last_event >= APPLICATION_GAP);
         record.failures += u32::from(broken.is_some());
-        record.trial.get_or_insert(Trial { token: application.token, since: now });
+        let trial = record.trial.get_or_insert(Trial { token: application.token, since: now });
+        // Another process of that name neither breaks the trial nor keeps it going.
+        if trial.token == application.token {
+            record.last_event = now;
+        }
         record.time_left(now).filter(|_| state.can_spare(others + 1, 0))
     }
 
@@ -166,5 +168,18 @@ mod tests {
     fn half_of_a_cluster_is_not_kept_waiting() {
         let mut cluster = Cluster::of(2);
         assert_eq!([3; 4].map(|seconds| cluster.restart(seconds)), [Some(0); 4]);
+    }
+
+    #[test]
+    fn two_processes_of_one_name_do_not_keep_each_other_out() {
+        let mut cluster = Cluster::of(3);
+        cluster.restart(3);
+        cluster.change(|state| state.evict(1));
+        let refusals = (0..300).position(|turn| {
+            cluster.now += Duration::from_millis(100);
+            let application = cluster.state.application(1, 1000 + turn % 2);
+            cluster.probation.hear(cluster.now, &cluster.state, &application).is_none()
+        });
+        assert_eq!(refusals, Some(51));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, Moment};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -67,12 +68,42 @@ impl Probes {
         self.calls.entry((probe.name, probe.member)).and_modify(|it| it.answered = Some(now));
     }
 
-    pub fn has_reached(&self, now: Moment, name: &str, member: Option<Incarnation>) -> bool {
-        let answered = self.calls.get(&(name.to_owned(), member)).and_then(|it| it.answered);
-        answered.is_some_and(|at| now - at < self.scaled(LIFE))
+    /// A demoted member is known to stall, which must not count against a caller on probation.
+    pub fn has_reached_member(&self, now: Moment, member: &Member) -> bool {
+        let life = if member.is_demoted() { LIFE } else { self.scaled(LIFE) };
+        self.last_answer(&member.name, Some(member.incarnation)).is_some_and(|at| now - at < life)
+    }
+
+    pub fn has_reached_outsider(&self, now: Moment, name: &str) -> bool {
+        self.last_answer(name, None).is_some_and(|at| now - at < self.scaled(LIFE))
+    }
+
+    fn last_answer(&self, name: &str, member: Option<Incarnation>) -> Option<Moment> {
+        self.calls.get(&(name.to_owned(), member))?.answered
     }
 
     fn scaled(&self, time: Duration) -> Duration {
         if self.is_strict { time / STRICTNESS } else { time }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::control::{Duty, Slowness};
+
+    use super::*;
+
+    #[test]
+    fn on_probation_only_a_demoted_member_may_stall() {
+        let duties = [Duty::Full, Duty::Demoted(Slowness::Delay { millis: 50 })];
+        let reached = duties.map(|duty| {
+            let member = Member { duty, ..Member::default() };
+            let mut probes = Probes { is_strict: true, ..Probes::default() };
+            probes.keep_calling(Moment::ZERO, &member.name, "", Some(member.incarnation));
+            let probe = probes.poll().unwrap();
+            probes.handle_answer(Moment::ZERO, probe);
+            probes.has_reached_member(Moment::ZERO + crate::timing::LONGEST_PATIENCE, &member)
+        });
+        assert_eq!(reached, [false, true]);
     }
 }

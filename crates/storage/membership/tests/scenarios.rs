@@ -447,14 +447,18 @@ fn a_voter_waits_out_its_grants_only_for_new_voters_who_could_do_without_all_tha
 }
 
 #[test]
-fn no_lease_is_renewed_on_a_state_that_may_be_out_of_date() {
+fn an_entry_that_is_slow_to_commit_ends_only_the_lease_that_it_is_about() {
     let mut cluster = Cluster::of(2);
     cluster.evict(1);
     cluster.step();
     cluster.leader = None;
-    cluster.run_until(260, |cluster| !cluster.serves(0));
+    for _ in 0..3000 / STEP_MILLIS {
+        cluster.step();
+        assert!(cluster.serves(0));
+    }
+    assert!(!cluster.serves(1) && cluster.evictions() == 0);
     cluster.elect(1);
-    cluster.run_until(100, |cluster| cluster.serves(0));
+    cluster.run_until(100, |it| it.evictions() == 1 && *it.nodes[0].client.state() == it.state);
 }
 
 #[test]
