@@ -136,6 +136,9 @@ impl Output {
 
     /// Leaves in `rest` what the socket has not taken.
     async fn write(&self, rest: &mut &[u8], stops: fn(EngineError) -> bool) -> Result<()> {
+        if let Some(stream) = self.socket.tcp() {
+            crate::congestion::note_write(&stream, rest.len());
+        }
         let writing = poll_fn(|context| match self.socket.poll_write_all(context, rest) {
             Poll::Ready(written) => Poll::Ready(written.map_err(lost)),
             Poll::Pending => match Interrupt::watch_current(context.waker()) {

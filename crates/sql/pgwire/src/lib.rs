@@ -4,6 +4,7 @@
 //! task that reads all the client has sent, runs it, and answers with one write.
 
 mod backend;
+mod congestion;
 mod connection;
 mod door;
 mod frontend;
@@ -19,6 +20,7 @@ mod throttle;
 mod tls;
 mod turnstile;
 
+pub use congestion::congested_bytes;
 pub use door::Arrival;
 pub use scram::scram_verifier;
 pub use server::{ClientCertificates, ClientOptions, Server, SetupError, TlsRequirement, Worker};

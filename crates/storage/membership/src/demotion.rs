@@ -150,7 +150,11 @@ impl<'a> Field<'a> {
         let most_loss = LEAST_LOSS_PER_MILLE.max(usual_loss * ratio);
         let (time, loss) =
             (own.round_trip.saturating_sub(self.excuse(member)), u32::from(own.loss_per_mille));
-        Some(if time >= most_time {
+        // Its own results delay and crowd out its other packets, as they would on any node.
+        let fills_its_link = self.reports.strain(member).is_some_and(|it| it.fills_its_link);
+        Some(if fills_its_link && (time >= most_time || loss >= most_loss) {
+            Pace::Unclear
+        } else if time >= most_time {
             Pace::Slow(Slowness::Delay {
                 millis: own.round_trip.as_millis().try_into().unwrap_or(u16::MAX),
             })
@@ -201,6 +205,7 @@ mod tests {
         /// In milliseconds: lag, ran and waited.
         strain: fn(u32) -> [u64; 3],
         slow_by: Duration,
+        is_exporting: bool,
         /// From one node to another.
         loss_per_mille: fn(u32, u32) -> u16,
     }
@@ -214,6 +219,7 @@ mod tests {
                 demotions,
                 strain: |_| [0; 3],
                 slow_by: Duration::from_millis(50),
+                is_exporting: false,
                 loss_per_mille: |_, _| 0,
             };
             cluster.run(1000, &[]);
@@ -233,7 +239,7 @@ mod tests {
                         PeerReport { peer, round_trip, loss_per_mille }
                     });
                     let [lag, ran, waited] = (self.strain)(from.0).map(Duration::from_millis);
-                    let strain = Strain { lag, ran, waited };
+                    let strain = Strain { lag, ran, waited, fills_its_link: self.is_exporting };
                     reports.record(self.now, from, Observations { peers: peers.collect(), strain });
                 }
                 if let Some(command) = self.demotions.review(self.now, &self.state, &reports) {
@@ -306,5 +312,13 @@ mod tests {
         let cases =
             [big_statement, the_same_on_a_busy_host, equally_busy_host, far_and_busy, starved];
         assert_eq!(cases.map(is_demoted), [false, false, false, true, true]);
+    }
+
+    #[test]
+    fn a_node_is_not_judged_while_its_own_results_fill_its_link() {
+        let mut cluster = Cluster { is_exporting: true, ..Cluster::of(3) };
+        assert_eq!(cluster.run(5000, &[1]), [0; 0]);
+        cluster.is_exporting = false;
+        assert_eq!(cluster.run(1100, &[1]), [1]);
     }
 }

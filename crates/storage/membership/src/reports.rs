@@ -29,6 +29,8 @@ pub struct Strain {
     /// In each second: how long its threads ran, and how long they waited for a core.
     pub ran: Duration,
     pub waited: Duration,
+    /// With its clients' results.
+    pub fills_its_link: bool,
 }
 
 /// All that one node has observed.

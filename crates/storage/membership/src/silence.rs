@@ -163,7 +163,7 @@ mod tests {
         silences.follow(&State::of_nodes(3).view);
         for (node, millis) in [(1, [300, 20_000]), (2, [8000, 8000]), (3, [50, 900])] {
             let [ran, waited] = millis.map(Duration::from_millis);
-            let strain = Strain { lag: Duration::ZERO, ran, waited };
+            let strain = Strain { ran, waited, ..Strain::default() };
             silences.handle_renewal(Moment::ZERO, Incarnation(node), strain);
         }
         let spared =

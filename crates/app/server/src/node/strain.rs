@@ -13,11 +13,16 @@ use super::vitals::Load;
 const MEMORY: Duration = Duration::from_millis(400);
 /// A shard's ticks are this far apart when all is well.
 const USUAL_GAP: Duration = Duration::from_millis(5);
+/// So many bytes of results in so long fill a link. Sockets take them in bursts, and send them well after.
+const FULL_LINK: (f64, Duration) = ((2 << 20) as f64, Duration::from_secs(1));
 
 #[derive(Default)]
 pub(super) struct StrainGauge {
     last_reading: Moment,
     lag: Duration,
+    congested_bytes: u64,
+    /// The recent ones of those.
+    fading_bytes: f64,
 }
 
 impl StrainGauge {
@@ -33,6 +38,10 @@ impl StrainGauge {
         self.lag = self.lag.mul_f64(1.0 - weight) + lag.mul_f64(weight);
         let load = hubs.iter().fold(Load::default(), |sum, hub| sum + *hub.vitals.load.lock());
         let [ran, waited] = [load.ran, load.waited].map(Duration::from_secs_f64);
-        Strain { lag: self.lag, ran, waited }
+        let before =
+            std::mem::replace(&mut self.congested_bytes, tidepool_pgwire::congested_bytes());
+        self.fading_bytes *= 1.0 - interval.div_duration_f64(FULL_LINK.1);
+        self.fading_bytes += (self.congested_bytes - before) as f64;
+        Strain { lag: self.lag, ran, waited, fills_its_link: self.fading_bytes >= FULL_LINK.0 }
     }
 }
