@@ -42,6 +42,10 @@ pub struct HttpCaller {
 pub(crate) trait Monitored: Send + Sync + 'static {
     /// Why it is not ready, if it is not.
     fn obstacle(&self) -> Option<String>;
+    /// Whether it wants no new clients, and yet finishes the transactions that it has.
+    fn is_winding_down(&self) -> bool {
+        false
+    }
     fn export(&self, metrics: &mut Exposition);
 }
 
@@ -102,9 +106,16 @@ async fn answer(
     .ok()
 }
 
-async fn ready(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
+/// A balancer may ask for another status where it should keep the connections that it has.
+async fn ready(
+    State(process): State<Arc<dyn Monitored>>,
+    address: axum::http::Uri,
+) -> impl IntoResponse {
     match process.obstacle() {
         None => (StatusCode::OK, "ready\n".to_owned()),
+        Some(reason) if address.query() == Some("draining=404") && process.is_winding_down() => {
+            (StatusCode::NOT_FOUND, format!("{reason}\n"))
+        }
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }

@@ -1,7 +1,7 @@
 //! Ending the session of a client whose machine has vanished, so that its locks are freed.
 //!
 //! A client counts as gone when its kernel has answered nothing for a while, though it was asked
-//! several times. The kernel of a live client answers even if the program reads nothing.
+//! several times, or has restarted and answers a probe with a reset. The kernel of a live client answers even if the program reads nothing.
 //! One whose program has exited has not vanished: as in PostgreSQL, what it has asked for runs to its end.
 //!
 //! TCP's keepalive alone is not enough. It sends no probe while an answer is on its way, and a
@@ -23,8 +23,9 @@ use tokio::task::{AbortHandle, spawn_local};
 
 use crate::backend::Output;
 
-/// Linux's number, which the C library does not have.
+/// Linux's numbers, which the C library does not have.
 const TCP_CLOSE: u8 = 7;
+const TCP_CLOSE_WAIT: u8 = 8;
 
 /// Has the kernel ask a silent client whether it is there.
 pub(crate) fn configure(stream: &TcpStream, keepalive: Keepalive) -> io::Result<()> {
@@ -61,10 +62,13 @@ async fn watch(
     interrupt: Arc<Interrupt>,
     client: Option<SocketAddr>,
 ) -> Option<()> {
+    let mut has_exited = false;
     loop {
         let keepalive = output.upgrade()?.keepalive();
         let state = tcp::info(&*output.upgrade()?.socket.tcp()?)?;
-        if has_vanished(&state, keepalive) {
+        has_exited |= state.tcpi_state == TCP_CLOSE_WAIT;
+        // The kernel of a program that has exited forgets the connection too, after a minute.
+        if has_vanished(&state, keepalive) || is_forgotten(&state) && !has_exited {
             tracing::warn!(?client, "ending the session of a client that has vanished");
             interrupt.raise(EngineError::Terminated);
             return None;
@@ -76,8 +80,16 @@ async fn watch(
 
 fn has_vanished(state: &tcp::Info, Keepalive { idle, interval, count }: Keepalive) -> bool {
     let silence = state.tcpi_last_ack_recv.min(state.tcpi_last_data_recv);
-    let unanswered = u32::from(state.tcpi_retransmits.max(state.tcpi_probes));
-    // The last of those may have been sent just now, so one alone says nothing, until the kernel gives up.
-    let was_asked = unanswered >= if state.tcpi_state == TCP_CLOSE { count } else { count.max(2) };
-    was_asked && Duration::from_millis(silence.into()) >= idle + interval * count
+    // The last of those may have been sent just now, so one alone says nothing.
+    unanswered(state) >= count.max(2)
+        && Duration::from_millis(silence.into()) >= idle + interval * count
+}
+
+/// Whether the connection has ended while the client's kernel owed an answer: by a reset, or because ours has given up.
+fn is_forgotten(state: &tcp::Info) -> bool {
+    state.tcpi_state == TCP_CLOSE && unanswered(state) > 0
+}
+
+fn unanswered(state: &tcp::Info) -> u32 {
+    state.tcpi_retransmits.max(state.tcpi_probes).into()
 }

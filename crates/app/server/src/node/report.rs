@@ -206,6 +206,12 @@ impl Monitored for Process {
             .or_else(|| self.obstacle_of_holds())
     }
 
+    fn is_winding_down(&self) -> bool {
+        let supervisor = self.supervisor.lock();
+        supervisor.obstacle(now()).is_none()
+            && (self.is_draining.load(Ordering::Relaxed) || supervisor.demotion().is_some())
+    }
+
     fn export(&self, metrics: &mut Exposition) {
         let (numbers, mut tally) = self.numbers();
         // An alert goes by its increase, which the first sample of a series does not have.

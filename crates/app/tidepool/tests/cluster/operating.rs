@@ -6,7 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use serde_json::Value;
-use tidepool_testbed::{Background, PASSWORD, Ports, eventually, repository, succeed};
+use socket2::{SockFilter, SockRef};
+use tidepool_testbed::{
+    Background, Cluster, PASSWORD, Ports, RawClient, eventually, repository, succeed,
+};
 
 use crate::clients::{client, install_clients};
 use crate::{Load, TIDEPOOL, start, start_with_bank};
@@ -109,9 +112,8 @@ fn the_console_shows_load_and_a_recovery_in_a_browser() {
     assert_eq!(browser.finish(), "it shows the recovery\nit remembers\n");
 }
 
-#[test]
-fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
-    let (cluster, front) = (start_with_bank("--nodes 3", 1000), Ports::reserve());
+/// With the shipped configuration, as `edit` leaves it.
+pub fn start_haproxy(cluster: &Cluster, front: &Ports, edit: fn(String) -> String) -> Background {
     let address = format!("127.0.0.1:{}", front.first);
     let mut config = std::fs::read_to_string(repository("deploy/haproxy.cfg")).unwrap();
     config = config.replace("0.0.0.0:5432", &address).replace("maxconn 9000", "maxconn 100");
@@ -120,9 +122,17 @@ fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
         config = config.replace(&format!("node-{letter}.example.com:5432 port 7380"), &local);
     }
     let path = cluster.scratch().join("haproxy.cfg");
-    std::fs::write(&path, config).unwrap();
-    let _haproxy = Background::start(client(&cluster, "haproxy -db -f").arg(path));
+    std::fs::write(&path, edit(config)).unwrap();
+    let haproxy = Background::start(client(cluster, "haproxy -db -f").arg(path));
     eventually("HAProxy listens", || TcpStream::connect(&address).is_ok());
+    haproxy
+}
+
+#[test]
+fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
+    let (cluster, front) = (start_with_bank("--nodes 3", 1000), Ports::reserve());
+    let address = format!("127.0.0.1:{}", front.first);
+    let _haproxy = start_haproxy(&cluster, &front, |config| config);
 
     // Without HAProxy's help, the paused node's clients would wait for longer than any test.
     let arguments =
@@ -132,6 +142,23 @@ fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
     cluster.kill("node0");
     cluster.pause("node1");
     load.finish();
+}
+
+#[test]
+fn a_client_that_vanishes_behind_haproxy_loses_its_locks() {
+    let (cluster, front) = (start("--nodes 3 --threads 1"), Ports::reserve());
+    let _haproxy =
+        start_haproxy(&cluster, &front, |it| it.replace("30s", "1s").replace("10s", "1s"));
+    let mut holder = RawClient::log_in(front.first, "tidepool", PASSWORD).unwrap();
+    holder.query("SELECT pg_advisory_lock(1)").lines();
+    // By then its kernel has acknowledged the answer. It drops every later packet.
+    assert!(holder.is_silent_for(std::time::Duration::from_millis(500)));
+    const RETURN: u16 = 6;
+    SockRef::from(&holder.stream).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    let mut next = crate::greedy_clients::raw(&cluster, 0);
+    eventually("the lock is free", || {
+        next.query("SELECT pg_try_advisory_lock(1)").lines()[0] == "(t)"
+    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{
-    Background, Cluster, PASSWORD, RawClient, Relay, eventually, rows, succeed,
+    Background, Cluster, PASSWORD, Ports, RawClient, Relay, eventually, rows, succeed,
 };
 
 use crate::{TIDEPOOL, start};
@@ -39,6 +39,15 @@ fn a_distant_coordinator_keeps_only_its_open_transactions_until_it_is_near_again
     let before = status(&cluster);
     assert!(has_pages() && before["nodes"][0]["serves_timestamps"] == true);
 
+    let front = Ports::reserve();
+    let only_to_it = |config: String| {
+        let to_it = &config[..config.find("    server node1").unwrap()];
+        to_it.replace("fall 5", "fall 2")
+    };
+    let _haproxy = crate::operating::start_haproxy(&cluster, &front, only_to_it);
+    let mut balanced = RawClient::log_in(front.first, "tidepool", PASSWORD).unwrap();
+    balanced.query("BEGIN; INSERT INTO t VALUES (0, 0)").lines();
+
     from_peers.set_delay(Duration::from_millis(30));
     eventually("it has given its pages away", || !has_pages());
     assert!(!node.is_ready());
@@ -52,6 +61,8 @@ fn a_distant_coordinator_keeps_only_its_open_transactions_until_it_is_near_again
     assert_eq!(refusal.code().unwrap().code(), "57P03");
     rows(&mut open, "UPDATE t SET n = n + 1 WHERE n = 1; COMMIT");
     assert_eq!(rows(&mut other, "SELECT sum(n) FROM t"), ["40"]);
+    assert!(balanced.is_silent_for(Duration::from_secs(3)), "HAProxy has hung up");
+    assert_eq!(balanced.query("COMMIT").lines(), ["COMMIT"]);
 
     from_peers.set_delay(Duration::ZERO);
     cluster.wait_until_ready("node0");

@@ -108,3 +108,19 @@ fn what_a_client_has_asked_for_before_it_exits_runs_to_its_end() {
     let mut count = || watcher.query("SELECT count(*) FROM notes").lines().remove(0);
     eventually("two have committed", || count() == "(2)");
 }
+
+#[test]
+fn a_client_that_answers_a_probe_with_a_reset_loses_its_locks() {
+    let (server, mut watcher) = with_accounts();
+    let mut client = holder_of(0, &server);
+    client.query("SET tcp_keepalives_count = 100").lines();
+    client.query("SELECT pg_sleep(1000)").send();
+    std::thread::sleep(Duration::from_millis(300));
+    vanish(&client);
+    // Long enough for a probe.
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(is_locked(0, &mut watcher));
+    SockRef::from(&client.stream).set_linger(Some(Duration::ZERO)).unwrap();
+    drop(client);
+    eventually("its session ends", || !is_locked(0, &mut watcher));
+}
