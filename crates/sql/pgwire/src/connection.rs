@@ -285,6 +285,11 @@ impl<'a> Connection<'a> {
         self.session.report_settings(|name, value| self.output.setting(name, value));
         self.session.show_resting();
         self.output.ready(self.session.status());
+        if let Some(turnstile) = self.turnstile {
+            let socket = self.output.socket.tcp().filter(|_| self.session.holds_advisory_locks());
+            turnstile.note_advisory_locks(socket.as_deref().zip(Some(self.session.interrupt())));
+            turnstile.expect_request(self.session.interrupt());
+        }
         if let Some(turnstile) = self.turnstile.filter(|_| self.session.status() == Status::Idle) {
             turnstile.leave();
         }

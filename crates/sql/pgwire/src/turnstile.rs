@@ -1,9 +1,11 @@
 //! Where a connection waits before each transaction, while its thread has more work than it can do.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tidepool_txn::Interrupt;
+use tokio::net::TcpStream;
 
 /// One connection's way past admission control.
 pub trait Turnstile {
@@ -12,6 +14,12 @@ pub trait Turnstile {
 
     /// Ready once its turn has come.
     fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()>;
+
+    /// The connection is ready for its client's next request, which `interrupt` may stop.
+    fn expect_request(&self, _interrupt: &Arc<Interrupt>) {}
+
+    /// Comes before each `ReadyForQuery`, with the socket if the session holds advisory locks of its own.
+    fn note_advisory_locks(&self, _holder: Option<(&TcpStream, &Arc<Interrupt>)>) {}
 
     /// The connection is between transactions, and in no queue.
     fn leave(&self);

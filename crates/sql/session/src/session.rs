@@ -249,6 +249,10 @@ impl Session {
         self.status() == Status::Idle && !self.advisory.holds_any()
     }
 
+    pub fn holds_advisory_locks(&self) -> bool {
+        self.advisory.holds_any()
+    }
+
     /// How long the client may now stay silent.
     pub fn idle_limit(&self) -> Option<Duration> {
         match self.status() {

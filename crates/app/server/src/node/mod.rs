@@ -18,6 +18,7 @@ mod door;
 mod engine;
 mod event_loop;
 mod feed;
+mod holders;
 mod holds;
 mod hub;
 mod leaving;

@@ -23,6 +23,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 use super::Process;
 use super::bell::News;
+use super::holders::Lapses;
 use super::observer;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -62,10 +63,14 @@ impl Supervision {
         spawn_local(self.clone().call_voters());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut lapses = Lapses::default();
         loop {
             tokio::select! {
                 biased;
-                _ = ticks.tick() => self.tick(&mut observed),
+                _ = ticks.tick() => {
+                    self.tick(&mut observed);
+                    self.end_stale_holders(&mut lapses);
+                }
                 Some((shard, report)) = reports.recv() => {
                     self.input(|supervisor, now| supervisor.handle_report(now, shard, report));
                 }
@@ -82,6 +87,18 @@ impl Supervision {
                 supervisor.handle_tick(now);
             }
         });
+    }
+
+    fn end_stale_holders(&self, lapses: &mut Lapses) {
+        let leased = {
+            let supervisor = self.process.supervisor.lock();
+            supervisor.incarnation().filter(|_| now() < supervisor.lease_until())
+        };
+        if let Some(lapse) = lapses.tick(now(), TICK, leased) {
+            for hub in self.process.hubs.iter() {
+                hub.vitals.holders.end(lapse, hub.vitals.is_stuck());
+            }
+        }
     }
 
     /// Gives the supervisor some input, and carries out all that it then wants.

@@ -11,6 +11,7 @@ use tidepool_base::Moment;
 use tidepool_net::{Receiver, Sender};
 
 use super::admission::Demand;
+use super::holders::Holders;
 use super::ports::Route;
 
 /// A shard whose step takes longer is presumed to be broken, and its node is left to be evicted.
@@ -31,6 +32,7 @@ pub(super) struct Vitals {
     write_interval_nanos: AtomicU64,
     asleep_nanos: AtomicU64,
     pub demand: Mutex<Demand>,
+    pub holders: Holders,
 }
 
 #[derive(Clone)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidepool_testbed::{eventually, rows, sqlstate};
 
 use crate::control::behind_relays;
+use crate::greedy_clients::raw;
 use crate::start;
 
 #[test]
@@ -26,4 +27,21 @@ fn it_is_evicted_refuses_its_clients_and_returns_once_it_is_near() {
     relays.iter().for_each(|relay| relay.set_delay(Duration::ZERO));
     cluster.wait_until_ready("node1");
     assert_eq!(rows(&mut cluster.connect(1), "SELECT n FROM t"), ["1"]);
+}
+
+#[test]
+fn the_holder_of_an_advisory_lock_is_cut_off_though_its_thread_is_in_a_long_function() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (relays, _running) = behind_relays(&cluster, "node1");
+    let [mut holder, mut neighbour] = [1, 1].map(|node| raw(&cluster, node));
+    holder.query("SELECT pg_advisory_lock(1)").lines();
+    let long_call = "SELECT length(to_tsvector(repeat('running dogs ', 1000000))::text)";
+    assert!(neighbour.query(long_call).send().is_silent_for(Duration::from_millis(200)));
+
+    relays.iter().for_each(|relay| relay.set_delay(Duration::from_millis(130)));
+    assert!(!holder.is_silent_for(Duration::from_secs(60)));
+    assert!(
+        neighbour.is_silent_for(Duration::from_millis(1)),
+        "the holder had to wait for the function"
+    );
 }

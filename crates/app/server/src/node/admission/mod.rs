@@ -3,6 +3,7 @@
 //! New transactions wait in a [`Queue`], where they hold nothing. Logins and long statements are *background*
 //! work, and share one slice in each round. `README.md` has the reasoning.
 
+mod background;
 mod jams;
 mod queue;
 #[cfg(test)]
@@ -10,7 +11,6 @@ mod tests;
 mod window;
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -21,10 +21,14 @@ use std::time::Duration;
 use tidepool_base::{Moment, TransactionId, keep_warm};
 use tidepool_net::now;
 use tidepool_pgwire::Turnstile;
+use tidepool_txn::Interrupt;
+use tokio::net::TcpStream;
 
+use self::background::{Background, Sharer, Turn};
 use self::jams::Jams;
 pub(super) use self::jams::{LONG_WAIT, LongWaits};
 use self::queue::{Client, Queue, Strain};
+use super::holders::Holder;
 use super::hub::Hub;
 
 /// Once clients have had this much of a round, new transactions wait for the next.
@@ -66,11 +70,12 @@ struct State {
     now: Moment,
     /// Whether that step has got a row for which it had waited long.
     ended_long_wait: bool,
+    /// Whether it has answered a request in full.
+    ended_request: bool,
     round: Round,
     lately: Lately,
     last_review: (Moment, Duration),
-    /// Those that wait for a background slice.
-    background: VecDeque<(Rc<Cell<Turn>>, Waker)>,
+    background: Background,
 }
 
 /// What clients have had since the thread last slept, or did its shard's work. A *step* is one poll of a client.
@@ -93,13 +98,6 @@ struct Lately {
     for_regulars: Duration,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Turn {
-    Unasked,
-    Awaited,
-    Given,
-}
-
 /// One connection's standing with its thread.
 pub(super) struct Seat {
     admission: Rc<Admission>,
@@ -107,7 +105,8 @@ pub(super) struct Seat {
     since: Moment,
     /// How long its transaction has computed.
     worked: Cell<Duration>,
-    turn: Rc<Cell<Turn>>,
+    sharer: Rc<Sharer>,
+    holder: Cell<Option<Arc<Holder>>>,
 }
 
 impl Admission {
@@ -118,8 +117,15 @@ impl Admission {
 
     /// For a new connection, which is in the background until it has logged in.
     pub fn seat(self: &Rc<Self>) -> Seat {
-        let (client, turn) = (Rc::default(), Rc::new(Cell::new(Turn::Unasked)));
-        Seat { admission: self.clone(), client, since: now(), worked: Cell::new(LONG_WORK), turn }
+        let (client, sharer, holder) = Default::default();
+        Seat {
+            admission: self.clone(),
+            client,
+            since: now(),
+            worked: Cell::new(LONG_WORK),
+            holder,
+            sharer,
+        }
     }
 
     pub fn note_reply(&self, transaction: TransactionId, is_success: bool) {
@@ -129,7 +135,7 @@ impl Admission {
 
     pub fn end_round(&self) {
         let state = &mut *self.state.borrow_mut();
-        state.give_background_turn();
+        state.background.give_turn();
         if state.queue.waiting() > 0 {
             state.queue.admit(now());
         }
@@ -145,6 +151,7 @@ impl Admission {
         }
         let strain = state.lately.review(elapsed, asleep - state.last_review.1);
         state.last_review = (now, asleep);
+        state.background.review();
         let long_waits = self.hub.core.lock().long_waits(now);
         let is_jammed = state.jams.review(now, long_waits, state.queue.usually_running());
         state.queue.review(now, elapsed, strain, is_jammed);
@@ -158,13 +165,6 @@ impl Admission {
 }
 
 impl State {
-    fn give_background_turn(&mut self) {
-        if let Some((turn, waker)) = self.background.pop_front() {
-            turn.set(Turn::Given);
-            waker.wake();
-        }
-    }
-
     /// Without foreground work, the background has the whole thread.
     fn has_time_for_background(&self) -> bool {
         self.round.background < BACKGROUND_SLICE || self.lately.steps < 0.01
@@ -204,7 +204,7 @@ impl Seat {
             let progress = task.as_mut().poll(context);
             self.end_step(is_background);
             keep_warm(&*self.client);
-            keep_warm(&*self.turn);
+            keep_warm(&*self.sharer);
             progress
         })
         .await;
@@ -216,14 +216,13 @@ impl Seat {
         if state.round.turn != turn {
             state.round = Round { turn, ..Round::default() };
         }
-        match self.turn.get() {
+        match self.sharer.turn.get() {
             Turn::Awaited => return false,
-            Turn::Given => self.turn.set(Turn::Unasked),
+            Turn::Given => self.sharer.turn.set(Turn::Unasked),
             Turn::Unasked if !is_background => {}
             Turn::Unasked if state.background.is_empty() && state.has_time_for_background() => {}
             Turn::Unasked => {
-                self.turn.set(Turn::Awaited);
-                state.background.push_back((self.turn.clone(), waker.clone()));
+                state.background.join(self.sharer.clone(), waker.clone());
                 hub.bell().request_round();
                 return false;
             }
@@ -239,6 +238,10 @@ impl Seat {
         if !self.client.is_outside() {
             self.worked.set(self.worked.get() + took);
         }
+        let has_answered = std::mem::take(&mut state.ended_request);
+        self.sharer
+            .worked
+            .update(|worked| if has_answered { Duration::ZERO } else { worked + took });
         if std::mem::take(&mut state.ended_long_wait) {
             state.queue.note_long_wait(&self.client);
         }
@@ -253,7 +256,7 @@ impl Seat {
         }
         round.background += took;
         if state.has_time_for_background() {
-            state.give_background_turn();
+            state.background.give_turn();
         } else if !state.background.is_empty() {
             hub.bell().request_round();
         }
@@ -278,6 +281,17 @@ impl Turnstile for Seat {
         }
         self.client.waker.set(Some(context.waker().clone()));
         Poll::Pending
+    }
+
+    fn expect_request(&self, interrupt: &Arc<Interrupt>) {
+        self.sharer.interrupt.get_or_init(|| interrupt.clone());
+        self.admission.state.borrow_mut().ended_request = true;
+    }
+
+    fn note_advisory_locks(&self, holder: Option<(&TcpStream, &Arc<Interrupt>)>) {
+        let (listed, holders) = (self.holder.take(), &self.admission.hub.vitals.holders);
+        let list = |(socket, interrupt)| listed.or_else(|| holders.add(now(), socket, interrupt));
+        self.holder.set(holder.and_then(list));
     }
 
     fn leave(&self) {
