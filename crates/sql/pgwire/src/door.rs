@@ -59,6 +59,10 @@ impl Server {
         let socket = Socket::new(Stream::Left(stream));
         let patience = Duration::from_secs(self.options.login_timeout_seconds.min(u32::MAX.into()));
         let deadline = Instant::now() + patience;
+        let before_tls = async || {
+            place.apply();
+            before_tls().await
+        };
         let opening =
             timeout_at(deadline, self.first_words(&socket, &mut input, courier, before_tls));
         let outcome = match contain_future(pin!(place.keep_for(opening))).await {
@@ -72,6 +76,7 @@ impl Server {
                 None
             }
             Ok(Some(startup_packet)) => {
+                place.apply();
                 let socket = socket.detach().ok()?;
                 Some(Arrival { socket, input, startup_packet, address, place, deadline })
             }

@@ -3,8 +3,10 @@
 //! Anyone can open them, so they must not be able to keep others out, nor to take the descriptors
 //! that the node needs for its own links. When there is no room, the one that has waited longest
 //! makes way. A client that logs in at an ordinary pace is never that one.
+//!
+//! But a busy node itself keeps logins waiting for seconds. So those that have asked to log in, the *applicants*, have room of their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,6 +14,7 @@ use tokio::sync::Notify;
 
 /// Beyond the limit on logins, for cancel requests and for telling clients about the limit.
 const SPARE_SOCKETS: usize = 1024;
+const MOST_APPLICANTS: usize = 8192;
 /// For links, HTTP and temporary files, with their own strangers.
 const RESERVED_DESCRIPTORS: usize = 2048;
 /// However few descriptors there are, clients that have logged in leave these for those who try to.
@@ -19,6 +22,7 @@ const LEAST_SPARE_SOCKETS: usize = 16;
 
 pub(crate) struct Lobby {
     max_sockets: usize,
+    max_with_applicants: usize,
     occupants: Mutex<Occupants>,
 }
 
@@ -29,6 +33,15 @@ struct Occupants {
     arrivals: u64,
     /// In order of arrival.
     strangers: BTreeMap<u64, Arc<Notify>>,
+    /// Those of them that are no applicants.
+    silent: BTreeSet<u64>,
+}
+
+impl Occupants {
+    fn strike_off(&mut self, arrival: u64) -> Option<Arc<Notify>> {
+        self.silent.remove(&arrival);
+        self.strangers.remove(&arrival)
+    }
 }
 
 /// One socket's place, for as long as it is open.
@@ -47,7 +60,8 @@ impl Lobby {
             tracing::warn!(usable, "the limit on open files allows fewer clients than was asked");
         }
         let max_sockets = max_connections.saturating_add(SPARE_SOCKETS).min(usable);
-        Arc::new(Lobby { max_sockets, occupants: Mutex::default() })
+        let max_with_applicants = max_sockets.saturating_add(MOST_APPLICANTS).min(usable);
+        Arc::new(Lobby { max_sockets, max_with_applicants, occupants: Mutex::default() })
     }
 
     pub fn max_logins(&self) -> usize {
@@ -56,12 +70,23 @@ impl Lobby {
 
     pub fn enter(self: &Arc<Self>) -> Option<Place> {
         let mut occupants = self.occupants.lock();
-        if occupants.sockets >= self.max_sockets {
-            occupants.strangers.pop_first()?.1.notify_one();
+        let applicants = occupants.strangers.len() - occupants.silent.len();
+        let in_the_way = if occupants.sockets >= self.max_with_applicants {
+            Some(*occupants.strangers.keys().next()?)
+        } else {
+            occupants
+                .silent
+                .first()
+                .copied()
+                .filter(|_| occupants.sockets - applicants >= self.max_sockets)
+        };
+        if let Some(displaced) = in_the_way.and_then(|arrival| occupants.strike_off(arrival)) {
+            displaced.notify_one();
         }
         (occupants.sockets, occupants.arrivals) = (occupants.sockets + 1, occupants.arrivals + 1);
         let (arrival, displaced) = (occupants.arrivals, Arc::new(Notify::new()));
         occupants.strangers.insert(arrival, displaced.clone());
+        occupants.silent.insert(arrival);
         Some(Place { lobby: self.clone(), arrival, displaced })
     }
 }
@@ -75,9 +100,14 @@ impl Place {
         }
     }
 
+    /// It has asked to log in, and may now have to wait for its turn.
+    pub fn apply(&self) {
+        self.lobby.occupants.lock().silent.remove(&self.arrival);
+    }
+
     /// The login is over, so the socket need not make way any more.
     pub fn settle(&self) {
-        self.lobby.occupants.lock().strangers.remove(&self.arrival);
+        self.lobby.occupants.lock().strike_off(self.arrival);
     }
 }
 
@@ -85,6 +115,24 @@ impl Drop for Place {
     fn drop(&mut self) {
         let mut occupants = self.lobby.occupants.lock();
         occupants.sockets -= 1;
-        occupants.strangers.remove(&self.arrival);
+        occupants.strike_off(self.arrival);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_applicant_makes_way_only_when_applicants_have_no_room_either() {
+        let lobby =
+            Arc::new(Lobby { max_sockets: 2, max_with_applicants: 4, occupants: Mutex::default() });
+        let waiting = || Vec::from_iter(lobby.occupants.lock().strangers.keys().copied());
+        let applicant = || lobby.enter().inspect(Place::apply);
+        let (_first, silent, _others) = (applicant(), lobby.enter(), [lobby.enter(), applicant()]);
+        assert_eq!(waiting(), [1, 3, 4]);
+        drop(silent);
+        let _more = [applicant(), applicant()];
+        assert_eq!(waiting(), [3, 4, 5, 6]);
     }
 }
