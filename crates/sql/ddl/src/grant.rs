@@ -17,6 +17,15 @@ impl Ddl<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "grantor must be current user");
         }
         let grantees = self.grantees(statement).await?;
+        if statement.is_grant
+            && statement.privileges.len() > 1
+            && each!(statement.privileges, AccessPriv).any(|it| it.priv_name == "maintain")
+        {
+            self.notices.push(sql_error!(
+                WARNING,
+                "the privilege MAINTAIN is not supported, and is left out"
+            ));
+        }
 
         for id in self.objects_granted(statement)? {
             let (catalog, object) = (self.catalog(), self.object(id)?);
@@ -174,7 +183,11 @@ pub fn privileges_in(statement: &ast::GrantStmt, kind: Grantable) -> Result<Priv
                     name.to_uppercase()
                 )
             }
-            None if name == "maintain" => refuse(true, "the privilege MAINTAIN")?,
+            // Only owners have it. A newer dump lists it with what is left of ALL, which goes without it too.
+            None if name == "maintain" => refuse(
+                statement.is_grant && statement.privileges.len() == 1,
+                "the privilege MAINTAIN",
+            )?,
             None => bail!(SYNTAX_ERROR, "unrecognized privilege type \"{name}\""),
         }
     }

@@ -193,7 +193,7 @@ impl Ddl<'_> {
     }
 
     pub async fn grant_role(&mut self, statement: &ast::GrantRoleStmt) -> Result<()> {
-        refuse(!statement.opt.is_empty(), "GRANT of a role with options")?;
+        refuse(!statement.opt.is_empty() && !statement.is_grant, "REVOKE of a role's options")?;
         for granted in each!(statement.granted_roles, AccessPriv) {
             let written = ast::RoleSpec {
                 roletype: ast::RoleSpecType::RolespecCstring.into(),
@@ -202,8 +202,18 @@ impl Ddl<'_> {
             };
             let group = self.role_for(&written).await?;
             for member in each!(statement.grantee_roles, RoleSpec) {
-                self.set_membership(self.role_for(member).await?, group, statement.is_grant)
-                    .await?;
+                let member = self.role_for(member).await?;
+                // A newer dump spells out what every membership here has.
+                for option in each!(statement.opt, DefElem) {
+                    let usual = match &*option.defname {
+                        "inherit" => self.catalog().role(member).is_some_and(|it| it.inherits),
+                        "set" => true,
+                        "admin" => false,
+                        name => bail!(SYNTAX_ERROR, "unrecognized role option \"{name}\""),
+                    };
+                    refuse(option_boolean(option)? != usual, "GRANT of a role with options")?;
+                }
+                self.set_membership(member, group, statement.is_grant).await?;
             }
         }
         Ok(())

@@ -44,6 +44,8 @@ const PG_POLICY: u32 = 3256;
 const PG_COLLATION: u32 = 3456;
 const PG_EXTENSION: u32 = 3079;
 const PG_PUBLICATION: u32 = 6104;
+const PG_PUBLICATION_REL: u32 = 6106;
+const PG_PUBLICATION_NAMESPACE: u32 = 6237;
 
 type Maker = fn(&Viewer, &mut Rows);
 

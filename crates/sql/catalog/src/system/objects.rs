@@ -524,12 +524,19 @@ fn default_class(of: &Type) -> u32 {
     }
 }
 
-fn operator_classes(_: &Viewer, rows: &mut Rows) {
+fn operator_classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for (oid, name, method, of) in OTHER_CLASSES {
         row!(rows, oid: oid, opcmethod: method.oid(), opcname: name, opcintype: of.oid());
         fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE);
     }
-    for of in Type::builtins().filter(Type::is_comparable) {
+    // A dump looks up the class of each range's subtype.
+    let subtypes = catalog.ranges().filter_map(|it| match it.data_type() {
+        Type::Range(of) => Some(of.subtype()),
+        _ => None,
+    });
+    let mut listed = std::collections::BTreeSet::new();
+    let types = Type::builtins().filter(Type::is_comparable).chain(subtypes);
+    for of in types.filter(|of| listed.insert(default_class(of))) {
         row!(rows, oid: default_class(&of), opcmethod: IndexMethod::Btree.oid(), opcname: format!("{}_ops", of.name()), opcintype: of.oid());
         fill!(rows, opcnamespace: ObjectId::SYSTEM_SCHEMA, opcowner: ObjectId::FIRST_ROLE, opcdefault: true);
     }

@@ -423,6 +423,16 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         for trigger in &table.triggers {
             add((PG_TRIGGER, trigger.id.0), (PG_CLASS, table.id, 0), "a");
             add((PG_TRIGGER, trigger.id.0), (PG_PROC, trigger.function, 0), "n");
+            if let Some(origin) = table.origin_of(trigger.id) {
+                add((PG_TRIGGER, trigger.id.0), (PG_TRIGGER, origin, 0), "P");
+                add((PG_TRIGGER, trigger.id.0), (PG_CLASS, table.id, 0), "S");
+            }
+        }
+    }
+    for publication in catalog.publications() {
+        for &(id, schema) in &publication.schemas {
+            add((PG_PUBLICATION_NAMESPACE, id.0), (PG_PUBLICATION, publication.id, 0), "a");
+            add((PG_PUBLICATION_NAMESPACE, id.0), (PG_NAMESPACE, schema, 0), "a");
         }
     }
     for (of, _) in catalog.implied_types() {
@@ -460,6 +470,10 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 add(own, (PG_CLASS, origin, 0), "P");
                 add(own, (PG_CLASS, table.id, 0), "S");
             }
+        }
+        for listing in &table.listings {
+            add((PG_PUBLICATION_REL, listing.id.0), (PG_PUBLICATION, listing.publication, 0), "a");
+            add((PG_PUBLICATION_REL, listing.id.0), (PG_CLASS, table.id, 0), "a");
         }
         for check in &table.checks {
             for used in check.expression.uses.iter().filter_map(|&id| catalog.object(id)) {
@@ -547,6 +561,15 @@ fn dependencies(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 .filter(|it| it.schema().is_some())
             {
                 add((PG_PROC, function.id.0), (class_of(used), used.id(), 0), "n");
+            }
+        }
+    }
+    for table in catalog.tables() {
+        for (position, column) in table.live_columns() {
+            let of = objects::declared_oid(&column.data_type, column.domain);
+            if ObjectId(of) >= ObjectId::FIRST_UNRESERVED {
+                row!(rows, classid: PG_CLASS, objid: table.id, objsubid: number(position));
+                fill!(rows, refclassid: PG_TYPE, refobjid: of, deptype: "n");
             }
         }
     }
