@@ -154,3 +154,20 @@ fn a_turn_that_waits_for_a_reader_is_not_taken_for_lost() {
     drop(standby);
     eventually("it is given up with its command", || waits() == 0);
 }
+
+#[test]
+fn a_promotion_needs_consent_while_the_first_site_is_in_use() {
+    let (first, second, archive) = two_sites("CREATE TABLE payments (id serial PRIMARY KEY)");
+    let _tools = (followed(&first, &archive), standing_by(&second, &archive));
+    let mut teller = first.connect(0);
+    std::thread::spawn(move || {
+        while teller
+            .batch_execute("INSERT INTO payments DEFAULT VALUES; SELECT pg_sleep(0.02)")
+            .is_ok()
+        {}
+    });
+    let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert!(refusal.contains("keep reaching the archive"), "{refusal}");
+    assert_eq!(rows(&mut second.connect(0), "SELECT pg_is_in_recovery()"), ["t"]);
+    succeed(second.tidepool(&["promote", "--accept-loss", "--from"]).arg(&archive));
+}

@@ -125,6 +125,11 @@ pub enum Error {
     Interrupted(#[source] Box<Error>),
     #[error("this cluster is not a standby, or has not yet got all its rows")]
     NoStandby,
+    #[error(
+        "the first site's commits keep reaching the archive, and its later ones would be lost; stop its clients and \
+         promote again, or consent with --accept-loss"
+    )]
+    FirstSiteInUse,
     #[error("this cluster has been promoted, and follows no archive any more")]
     Promoted,
     #[error(

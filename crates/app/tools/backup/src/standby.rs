@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use tidepool_base::{Change, KeyRange};
+use tidepool_base::{Change, KeyRange, TreeId};
 use tidepool_catalog::{LiveTrees, standby_mark};
 use tidepool_server::{ClusterOptions, Milestone, Turn};
 use tokio::time::{Instant, sleep};
@@ -26,6 +26,11 @@ use crate::{Error, restore, survey};
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
+/// As a promotion begins, so many may still come with what was committed before it.
+const SEGMENTS_UNDER_WAY: u64 = 2;
+const SEGMENTS_WATCHED: u64 = 2;
+/// After this long without a segment, a promotion takes the first site to be gone.
+const WATCHED_SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, clap::Args)]
 pub struct StandbyOptions {
@@ -47,6 +52,9 @@ pub struct PromoteOptions {
     /// The archive, if it can be reached. What the standby lacks of it is applied first
     #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
     from: Option<String>,
+    /// Take over even if clients still commit at the first site. What they commit from then on is lost
+    #[arg(long, env = "TIDEPOOL_PROMOTE_ACCEPT_LOSS")]
+    accept_loss: bool,
     #[command(flatten)]
     key: KeyOptions,
 }
@@ -121,7 +129,35 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
     let target = Target::open(cluster, Patience::default()).await?;
     let archive =
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
+    if let Some(archive) = archive.as_ref().filter(|_| !options.accept_loss)
+        && let Some(State { stage: Stage::Following(position), .. }) = target.state().await?
+        // Catching up has better words for whatever is wrong with the place.
+        && let Ok(true) = gains_commits(&archive.series(position.series), position.next_segment).await
+    {
+        return Err(Error::FirstSiteInUse);
+    }
     target.overriding_readers(POLL, take_over(&target, archive.as_ref())).await
+}
+
+/// Whether writes to tables keep reaching the archive. A first site that is up but idle sends segments without any.
+async fn gains_commits(series: &Series, next_segment: u64) -> Result<bool, Error> {
+    let Some(last) = series.last_segment(next_segment - 1).await? else { return Ok(false) };
+    for count in 1..=SEGMENTS_UNDER_WAY + SEGMENTS_WATCHED {
+        let since = Instant::now();
+        let segment = loop {
+            match series.segment(last + count).await {
+                Err(Error::Missing(_)) if since.elapsed() < WATCHED_SILENCE => sleep(POLL).await,
+                Err(Error::Missing(_)) => return Ok(false),
+                segment => break segment?,
+            }
+        };
+        if count > SEGMENTS_UNDER_WAY
+            && segment.writes.iter().any(|it| it.1.tree >= TreeId::FIRST_UNRESERVED)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promoted, Error> {
