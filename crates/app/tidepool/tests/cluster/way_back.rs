@@ -192,6 +192,7 @@ fn a_return_that_is_stopped_opens_tidepool_as_it_was() {
         r#"CREATE USER "a ""b""=c" PASSWORD 'secret'; CREATE USER outsider PASSWORD 'secret';
            REVOKE CONNECT ON DATABASE tidepool FROM PUBLIC; GRANT CONNECT ON DATABASE tidepool TO app, "a ""b""=c""#,
     );
+    it.change_source("REVOKE CONNECT ON DATABASE postgres FROM PUBLIC; GRANT CONNECT ON DATABASE postgres TO app");
     for fault in ["signal", "write", "kill"] {
         // One holds up the closing, until the other can hold up the comparison.
         let mut holder = it.postgres.connect("postgres");
@@ -382,4 +383,72 @@ fn without_tidepool_no_sequence_is_guessed() {
         &["how far public.numbers", "how far public.codes", "forgotten was not followed"],
     );
     assert_eq!(it.source("SELECT nextval('accounts_id_seq'), nextval('numbers')"), ["3|1"]);
+}
+
+#[test]
+fn a_return_carries_the_owners_columns_and_names_a_reader_before_it_closes() {
+    let setup = format!("{PAYMENTS}; ALTER TABLE payments OWNER TO app, FORCE ROW LEVEL SECURITY");
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        it.change_source("ALTER TABLE payments ENABLE ROW LEVEL SECURITY");
+        it.target(
+            "ALTER TABLE payments ENABLE ROW LEVEL SECURITY; ALTER TABLE drafts FORCE ROW LEVEL SECURITY;
+             REVOKE UPDATE ON payments FROM app; GRANT UPDATE (fax) ON payments TO app",
+        );
+        it.target(PAY);
+        let mut reader = it.postgres.connect("postgres");
+        let pid = rows(&mut reader, "BEGIN; TABLE drafts; SELECT pg_backend_pid()").concat();
+        let said = fail(&mut it.go_back());
+        assert!(said.contains(&format!("process {pid}")) && !said.contains("Closing"), "{said}");
+        drop(reader);
+        assert_names(&succeed(&mut it.go_back()), &["1 rows  public.payments"]);
+        let may_update = "SELECT has_column_privilege('app', 'payments', unnest('{fax, amount}'::text[]), 'UPDATE')";
+        assert_eq!(it.source(may_update), ["t", "f"]);
+    });
+}
+
+#[test]
+fn a_table_that_is_left_behind_takes_its_sequence_along() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.target(
+        "DROP PUBLICATION tidepool_way_back; CREATE PUBLICATION tidepool_way_back FOR TABLES IN SCHEMA public;
+         CREATE SCHEMA monitor; CREATE TABLE monitor.beats (id serial); CREATE SEQUENCE receipts",
+    );
+    assert_names(&fail(it.go_back().arg("--skip-comparison=all")), &["not publish monitor.beats"]);
+    let flag = "--skip-comparison=monitor.beats";
+    assert_names(&fail(it.go_back().arg(flag)), &["lacks the sequences public.receipts;"]);
+    it.change_source("CREATE SEQUENCE receipts");
+    assert_names(&succeed(it.go_back().arg(flag)), &["not compared: monitor.beats"]);
+}
+
+#[test]
+fn revoked_rights_and_old_passwords_return_only_with_consent() {
+    let setup = format!(
+        r#"{PAYMENTS}; CREATE ROLE staff; CREATE USER "a=""b" PASSWORD 'secret' IN ROLE staff; CREATE USER gone;
+           GRANT ALL ON payments TO "a=""b"; GRANT SELECT (id) ON drafts TO app; CREATE FUNCTION fee(int) RETURNS int RETURN 1"#
+    );
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        it.target(
+            r#"ALTER USER app PASSWORD 'new'; ALTER USER gone NOLOGIN; ALTER USER "a=""b" VALID UNTIL '2020-01-01';
+               REVOKE staff FROM "a=""b"; REVOKE DELETE ON payments FROM "a=""b"; REVOKE SELECT (id) ON drafts FROM app;
+               REVOKE EXECUTE ON FUNCTION fee FROM PUBLIC; GRANT SELECT ON payments TO app"#,
+        );
+        let said = fail(&mut it.go_back());
+        let expected = [
+            "EXECUTE on public.fee(integer) for PUBLIC",
+            "DELETE on public.payments for a=\"b",
+            "a later expiry for a=\"b",
+            "membership in staff for a=\"b",
+            "SELECT on public.drafts.id for app",
+            "another password for app",
+            "LOGIN for gone",
+        ];
+        assert_eq!(
+            Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("  "))),
+            expected,
+            "{said}"
+        );
+        assert_names(&succeed(it.go_back().arg("--accept-old-rights")), &["Went back"]);
+    });
 }

@@ -14,7 +14,7 @@ use crate::inventory::objects;
 
 /// From PostgreSQL 16 on, each grant says whether it is inherited and can be SET. Before, and here, it
 /// always can, and the member says whether it inherits.
-const MEMBERSHIPS: &str = "
+pub(crate) const MEMBERSHIPS: &str = "
     SELECT pg_get_userbyid(roleid)::text, rolname::text, bool_or(admin_option), rolinherit,
            bool_or(coalesce((options->>'inherit_option')::bool, rolinherit)),
            bool_or(coalesce((options->>'set_option')::bool, true))
@@ -39,6 +39,14 @@ const BARRED: &str = "
             ELSE it = rolname END)
         AND auth_method IN ('reject', 'trust', 'password', 'md5', 'scram-sha-256')
         AND coalesce(options::text, '') !~ 'clientcert' LIMIT 1), false)";
+
+/// One warning about the rules that go by a client's address or its encryption.
+const LIMITING_RULES: &str = "
+    SELECT 'the source''s pg_hba.conf limits where or how clients connect, which is not carried; see to that before they come: '
+           || string_agg(format('line %s (%s)', line_number, concat_ws(' ', type, address, netmask, auth_method)), ', ')
+    FROM pg_hba_file_rules WHERE error IS NULL AND database <> '{replication}' AND type <> 'local'
+      AND (type <> 'host' OR address <> 'all' AND coalesce(netmask, '') NOT IN ('0.0.0.0', '::'))
+    HAVING count(*) > 0";
 
 /// What the source has taken from PUBLIC of the system's and its extensions' objects. A dump has that
 /// only with the privileges.
@@ -213,11 +221,8 @@ impl Access {
              FROM {} WHERE rolname !~ '^pg_' AND rolname <> ALL ($1::text[]) ORDER BY 1",
             catalog_of_roles(source)?
         );
-        let has_rules = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT')";
-        let barred = match source.query_one(has_rules, &[])?.get(0) {
-            true => objects(source, BARRED)?,
-            false => Vec::new(),
-        };
+        let barred = barred_roles(source)?;
+        self.differences.warnings.extend(ask_rules(source, LIMITING_RULES)?);
         for row in source.query(&sql, &[&self.own_roles])? {
             match strangers.iter().position(|name| *name == row.get::<_, &str>(0)) {
                 Some(position) => drop(strangers.remove(position)),
@@ -319,7 +324,7 @@ impl Access {
                 self.differences.refuse(object, "tidepool has none on settings");
             }
         }
-        // The rehearsal refuses it by name, but it is also a part of ALL.
+        // The rehearsal refuses only a grant of nothing else.
         let sql = "SELECT DISTINCT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
             FROM pg_class, aclexplode(relacl) WHERE privilege_type = 'MAINTAIN' AND grantee <> relowner";
         for role in objects(source, sql)? {
@@ -441,6 +446,15 @@ impl Access {
         }
         Ok(())
     }
+}
+
+pub(crate) fn barred_roles(source: &mut Client) -> Result<Vec<String>, Error> {
+    ask_rules(source, BARRED)
+}
+
+fn ask_rules(source: &mut Client, question: &str) -> Result<Vec<String>, Error> {
+    let may_read = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT')";
+    if source.query_one(may_read, &[])?.get(0) { objects(source, question) } else { Ok(Vec::new()) }
 }
 
 /// Only a superuser can read `pg_authid`, and `pg_roles` has stars for passwords.

@@ -46,7 +46,11 @@ impl Exemptions {
     }
 
     pub fn has(&self, quoted_name: &str) -> bool {
-        self.names().any(|name| name == quoted_name || name == Exemptions::ALL)
+        self.has_by_name(quoted_name) || self.has_by_name(Exemptions::ALL)
+    }
+
+    pub fn has_by_name(&self, quoted_name: &str) -> bool {
+        self.names().any(|name| name == quoted_name)
     }
 
     /// A misspelled name would make the pause far longer than the operator expects.

@@ -36,6 +36,11 @@ pub enum Error {
         .0.join(", ")
     )]
     Diverged(Vec<String>),
+    #[error(
+        "PostgreSQL still has what tidepool does not:\n  {}\nRevoke or change them there, or consent to them with --accept-old-rights",
+        .0.join("\n  ")
+    )]
+    OldRights(Vec<String>),
     #[error("interrupted")]
     Interrupted,
     #[error("the source has new partitions")]

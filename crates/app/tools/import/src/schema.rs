@@ -10,7 +10,7 @@ use ring::digest;
 
 use crate::address::Address;
 use crate::dump::{Entry, Statement, dump};
-use crate::{Error, Unsupported};
+use crate::{Error, Unsupported, fingerprint};
 
 /// The oids of the source's catalogs.
 const PG_PROC: u32 = 1255;
@@ -65,20 +65,20 @@ pub(crate) struct Schema {
 }
 
 impl Schema {
-    /// `anchor` is in the transaction that exported `snapshot`. With `known`, the other partitions are left out.
+    /// `anchor` is in the transaction that exported `snapshot`. With the `known` tables and their fingerprint, the other partitions are left out.
     pub fn dump(
         source: &Address,
         anchor: &mut Client,
         snapshot: &str,
         has_owners: bool,
-        known: Option<&[u32]>,
+        known: Option<(&[u32], &[u8])>,
     ) -> Result<Schema, Error> {
         let (mut tables, mut new_partitions, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
         let sql = "SELECT c.oid, relispartition, nspname::text, relname::text
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' ORDER BY 1";
         for row in anchor.query(sql, &[])? {
-            if row.get(1) && known.is_some_and(|it| it.binary_search(&row.get(0)).is_err()) {
+            if row.get(1) && known.is_some_and(|it| it.0.binary_search(&row.get(0)).is_err()) {
                 new_partitions.push(row.get(0));
                 excluded.push([2, 3].map(|at| escape_identifier(row.get(at))).join("."));
             } else {
@@ -100,16 +100,7 @@ impl Schema {
             object.rank = rank;
             digest.update(object.sql.as_bytes());
         }
-        // A table that is made anew, or a column that is rewritten with USING, has the same
-        // definition. Its oid, or the transaction that last wrote the column's definition, is another.
-        let identities = "
-            SELECT concat_ws(' ', c.oid, c.oid::regclass, attnum, a.xmin) FROM pg_class c
-            LEFT JOIN pg_attribute a ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-            WHERE relkind = 'r' AND c.oid = ANY ($1) ORDER BY c.oid, attnum";
-        for row in anchor.query(identities, &[&tables])? {
-            digest.update(row.get::<_, &str>(0).as_bytes());
-        }
-        let fingerprint = digest.finish().as_ref().to_vec();
+        let fingerprint = fingerprint::finish(digest, anchor, &tables, known.map(|it| it.1))?;
         Ok(Schema { preamble, objects, fingerprint, tables, new_partitions })
     }
 
@@ -270,6 +261,11 @@ impl Object {
 
     pub fn label(&self) -> &str {
         &self.label
+    }
+
+    /// Says whether the target took it.
+    pub fn try_create(&self, target: &mut Transaction<'_>) -> Result<bool, Error> {
+        Ok(crate::attempt(target, &self.sql)?.is_none())
     }
 
     pub fn create(&self, target: &mut impl GenericClient) -> Result<(), Error> {

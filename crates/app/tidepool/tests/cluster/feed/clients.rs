@@ -98,7 +98,7 @@ fn cut_over_with_a_way_back() -> Move {
          CREATE SEQUENCE ledger.receipts CACHE 100; INSERT INTO ledger.entries (amount) VALUES (1), (2)",
     );
     succeed(&mut way_back_command(&it, 0));
-    it.target("ALTER ROLE teller PASSWORD 'secret'; INSERT INTO ledger.entries (amount) VALUES (3); UPDATE ledger.entries SET amount = amount + 10");
+    it.target("INSERT INTO ledger.entries (amount) VALUES (3); UPDATE ledger.entries SET amount = amount + 10");
     it
 }
 

@@ -277,8 +277,16 @@ fn schema_at(
     snapshot: &str,
     progress: Option<&Progress>,
 ) -> Result<Schema, Error> {
-    let schema = Schema::dump(source, anchor, snapshot, true, progress.map(|it| &*it.tables))?;
-    match progress.is_some_and(|progress| progress.fingerprint != schema.fingerprint) {
+    let schema = Schema::dump(
+        source,
+        anchor,
+        snapshot,
+        true,
+        progress.map(|it| (&*it.tables, &*it.fingerprint)),
+    )?;
+    match progress
+        .is_some_and(|it| !crate::fingerprint::are_alike(&it.fingerprint, &schema.fingerprint))
+    {
         true => Err(schema_changed()),
         false => Ok(schema),
     }

@@ -1,6 +1,6 @@
 //! Taking in the partitions that the source has gained since the import began.
 
-use postgres::Client;
+use postgres::{Client, Transaction};
 
 use super::replica::Replica;
 use super::rows::Point;
@@ -64,8 +64,9 @@ impl Import<'_> {
         if rewritten_tables(&mut point.anchor)?.iter().any(|it| new.contains(it)) {
             return Err(Error::NewPartitions);
         }
-        let mut rest = [after_rows, attachments, index_attachments].into_iter().flatten();
-        rest.try_for_each(|it: &Object| it.create(&mut transaction))?;
+        after_rows.into_iter().try_for_each(|it| it.create(&mut transaction))?;
+        attach(attachments, &mut transaction)?;
+        index_attachments.into_iter().try_for_each(|it| it.create(&mut transaction))?;
         super::Progress::store_schema(&schema, &mut transaction)?;
         transaction.commit()?;
         for name in names {
@@ -73,4 +74,19 @@ impl Import<'_> {
         }
         Ok(())
     }
+}
+
+/// A partition's rows may refer to those of another, which must then be attached first.
+fn attach(mut waiting: Vec<&Object>, target: &mut Transaction<'_>) -> Result<(), Error> {
+    while !waiting.is_empty() {
+        let mut refused = Vec::new();
+        for &object in &waiting {
+            refused.extend((!object.try_create(target)?).then_some(object));
+        }
+        if refused.len() == waiting.len() {
+            return refused.into_iter().try_for_each(|it| it.create(target));
+        }
+        waiting = refused;
+    }
+    Ok(())
 }

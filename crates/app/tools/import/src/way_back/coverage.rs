@@ -96,9 +96,11 @@ pub(super) fn check(
             None if !shape.is_logged => obstacles.push(format!(
                 "PostgreSQL lacks the unlogged table {name}; drop it, or leave it behind with --skip-comparison"
             )),
+            // An earlier release's cutover left out the target's own schemas.
+            None if !published.contains(name) && exemptions.has_by_name(name) => left_behind.push(name.clone()),
             _ if shape.is_logged && !published.contains(name) => obstacles.push(format!(
                 "tidepool does not publish {name}; there, run DROP PUBLICATION {NAME}; CREATE PUBLICATION {NAME} \
-                FOR ALL TABLES in one transaction"
+                FOR ALL TABLES in one transaction, or if PostgreSQL is not to have it, name it in --skip-comparison"
             )),
             Some(other) if followed.contains_key(name) || !shape.is_logged => {
                 for (side, one, other) in [("tidepool", shape, other), ("PostgreSQL", other, shape)] {

@@ -5,6 +5,7 @@
 
 mod closing;
 mod coverage;
+mod rights;
 mod sequences;
 pub(crate) mod setup;
 mod subscription;
@@ -48,6 +49,9 @@ pub struct GoBackOptions {
     /// Do without tidepool, which is down for good, and so without the commits that it has not sent
     #[arg(long, env = "TIDEPOOL_GO_BACK_ACCEPT_LOSS")]
     accept_loss: bool,
+    /// Go back though PostgreSQL still has rights or passwords that were revoked or changed on tidepool
+    #[arg(long, env = "TIDEPOOL_GO_BACK_ACCEPT_OLD_RIGHTS")]
+    accept_old_rights: bool,
     /// How many pieces to compare at once
     #[arg(long, env = "TIDEPOOL_JOBS", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
@@ -103,12 +107,18 @@ impl Return<'_> {
     fn prepare(&mut self) -> Result<(), Error> {
         let Return { postgres, tidepool, subscription, options, tell, .. } = self;
         subscription.check_health(tidepool)?;
-        coverage::check(postgres, tidepool, &options.exemptions)?;
+        let left_behind = coverage::check(postgres, tidepool, &options.exemptions)?;
+        let old_rights = rights::only_on_postgres(postgres, tidepool)?;
+        if !old_rights.is_empty() && !options.accept_old_rights {
+            return Err(Error::OldRights(old_rights));
+        }
+        old_rights.iter().for_each(|it| tell(News::Warning(&format!("PostgreSQL still has {it}"))));
         subscription.await_copies(postgres)?;
         while subscription.catch_up(postgres, tidepool)? > MOST_LAG {
             tell(News::Progress("PostgreSQL is catching up."));
         }
-        crate::copy_sequences(tidepool, postgres, |_| true)?;
+        suspension::rehearse(postgres, &Guards::read(tidepool)?)?;
+        sequences::copy(tidepool, postgres, &left_behind)?;
         let all = list_tables(postgres)?;
         let size = comparison::describe_size(&self.tables_to_compare(&all)?);
         (self.tell)(News::Progress(&format!(
@@ -128,7 +138,7 @@ impl Return<'_> {
 
         let Return { postgres, tidepool, subscription, options, tell, .. } = &mut self;
         let left_behind = coverage::check(postgres, tidepool, &options.exemptions)?;
-        crate::copy_sequences(tidepool, postgres, |_| true)?;
+        sequences::copy(tidepool, postgres, &left_behind)?;
         subscription.catch_up(postgres, tidepool)?;
         if subscription.last_commit(postgres)? != last_commit {
             return Err(Error::Unfit(
@@ -224,6 +234,9 @@ fn without_tidepool(
         tell(News::Warning(&format!("{name} was not followed, so it may lack rows of any age")));
     }
     sequences::derive(postgres, tell)?;
+    tell(News::Warning(
+        "any right or password that was revoked or changed only on tidepool is valid again",
+    ));
     open(postgres, subscription, &Guards::default(), tell)?;
     Ok(CutOver { pause: began.elapsed(), comparison: Comparison::of(all, &EqualTables::new()) })
 }

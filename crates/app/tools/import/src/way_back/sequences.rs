@@ -1,4 +1,6 @@
-//! How far the sequences had got, when tidepool can no longer be asked.
+//! How far the sequences have got.
+
+use std::collections::BTreeSet;
 
 use postgres::Client;
 
@@ -22,7 +24,35 @@ const USES: &str = "
            coalesce(bool_and(is_plain), false)
     FROM pg_sequence LEFT JOIN columns USING (seqrelid) GROUP BY 1, 2";
 
-/// Moves each sequence past the values of the columns that draw from it, or names it.
+/// Copies all but those that PostgreSQL lacks since they serve a table that is left behind.
+pub(super) fn copy(
+    tidepool: &mut Client,
+    postgres: &mut Client,
+    left_behind: &[String],
+) -> Result<(), Error> {
+    let sql = "WITH tables AS (SELECT to_regclass(it)::oid AS id FROM unnest($1::text[]) it)
+        SELECT oid, oid::regclass::text, oid IN (
+            SELECT objid FROM pg_depend JOIN tables ON id = refobjid
+            UNION SELECT refobjid FROM pg_depend JOIN pg_attrdef d ON d.oid = objid JOIN tables ON id = adrelid)
+        FROM pg_class WHERE relkind = 'S'";
+    let (mut skipped, mut missing) = (BTreeSet::<u32>::new(), Vec::new());
+    for row in tidepool.query(sql, &[&left_behind])? {
+        let name: String = row.get(1);
+        if postgres.query_one("SELECT to_regclass($1) IS NULL", &[&name])?.get(0) {
+            skipped.insert(row.get(0));
+            missing.extend((!row.get::<_, bool>(2)).then_some(name));
+        }
+    }
+    if !missing.is_empty() {
+        let names = missing.join(", ");
+        return Err(Error::Unfit(format!(
+            "PostgreSQL lacks the sequences {names}; create them there"
+        )));
+    }
+    crate::copy_sequences(tidepool, postgres, |it| !skipped.contains(&it))
+}
+
+/// For when tidepool can no longer be asked. Moves each sequence past the values of the columns that draw from it, or names it.
 pub(super) fn derive(postgres: &mut Client, tell: &dyn Fn(News<'_>)) -> Result<(), Error> {
     for row in postgres.query(USES, &[])? {
         let (name, values, tells_all): (&str, Option<&str>, bool) =

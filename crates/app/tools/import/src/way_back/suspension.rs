@@ -3,6 +3,7 @@
 //! A trigger that fires on replicas would take a fee twice. And from PostgreSQL 16 on, changes are
 //! applied as each table's owner, so they would stop at a policy or a privilege that binds that role.
 
+use postgres::error::SqlState;
 use postgres::{Client, Transaction};
 
 use crate::notes::Note;
@@ -21,8 +22,7 @@ const COMMON: &str = "
 /// The note, and the statements that suspend. A guard is a trigger's mode, FORCE, or a privilege that the owner lacks.
 const SUSPENSION: &str = "
     applied_by_owners AS (
-        SELECT c.oid, relowner, relrowsecurity AND relforcerowsecurity AND NOT rolbypassrls AS is_bound
-        FROM pg_class c JOIN pg_roles r ON r.oid = relowner AND NOT rolsuper
+        SELECT oid, relowner, relforcerowsecurity FROM pg_class
         WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND current_setting('server_version_num')::int >= 160000
     ), guards(object, guard, statement) AS (
         SELECT t.oid, tgenabled::text, format('ALTER TABLE ONLY %s %s TRIGGER %I', tgrelid::regclass,
@@ -32,8 +32,9 @@ const SUSPENSION: &str = "
         -- So that these are not taken for a new partition's.
         SELECT clone, mode::text, NULL FROM clones WHERE original_mode IN ('A', 'R') AND mode IN ('O', 'D')
         UNION ALL
+        -- Even where it binds no one yet: a migration may enable row security, or change the owner.
         SELECT oid, 'FORCE', format('ALTER TABLE ONLY %s NO FORCE ROW LEVEL SECURITY', oid::regclass)
-        FROM applied_by_owners WHERE is_bound
+        FROM applied_by_owners WHERE relforcerowsecurity
         UNION ALL
         SELECT oid, privilege, format('GRANT %s ON %s TO %s', privilege, oid::regclass, relowner::regrole)
         FROM applied_by_owners, privileges WHERE NOT has_table_privilege(relowner, oid, privilege)
@@ -50,12 +51,14 @@ const RESTORATION: &str = r#"
     ), inherited_modes AS (
         TABLE noted_modes UNION SELECT clone, guard FROM inherited_modes JOIN clones ON original = object
         WHERE clone NOT IN (SELECT object FROM noted_modes)
-    ), tables AS (
-        SELECT to_regclass(relation)::oid AS relation, is_forced, CASE WHEN access IS NULL THEN 'rawdD' ELSE (
+    ), parts AS (
+        SELECT to_regclass(relation)::oid AS relation, part, is_forced, CASE WHEN access IS NULL THEN 'rawdD' ELSE (
             SELECT coalesce(string_agg(split_part(substr(item, length(grantee) + 2), '/', 1), ''), '')
             FROM unnest(access::text[]) item, unnest(ARRAY[owner, '"' || replace(owner, '"', '""') || '"']) grantee
             WHERE starts_with(item, grantee || '=')) END AS letters
-        FROM json_to_recordset($2::text::json) it(relation text, is_forced bool, owner text, access text)
+        FROM json_to_recordset($2::text::json) it(relation text, part name, is_forced bool, owner text, access text)
+    ), tables AS (
+        SELECT * FROM parts WHERE part IS NULL
     ), triggers AS (
         SELECT to_regclass(relation)::oid AS relation, name, mode
         FROM json_to_recordset($3::text::json) it(relation text, name name, mode text)
@@ -73,8 +76,9 @@ const RESTORATION: &str = r#"
     SELECT concat(format('REVOKE %s ON %s FROM %s', privilege, oid::regclass, relowner::regrole), (
         -- That also revokes it on single columns.
         SELECT string_agg(format('; GRANT %s (%I) ON %s TO %s', privilege, attname, oid::regclass, relowner::regrole), '')
-        FROM pg_attribute, aclexplode(attacl)
-        WHERE attrelid = oid AND NOT attisdropped AND grantee = relowner AND privilege_type = privilege))
+        FROM pg_attribute WHERE attrelid = oid AND NOT attisdropped AND CASE WHEN letters IS NULL
+            THEN EXISTS (SELECT FROM aclexplode(attacl) WHERE grantee = relowner AND privilege_type = privilege)
+            ELSE EXISTS (SELECT FROM parts WHERE (relation, part) = (attrelid, attname) AND strpos(letters, letter) > 0) END))
     FROM pg_class CROSS JOIN privileges LEFT JOIN tables ON relation = oid LEFT JOIN noted ON (object, guard) = (oid, privilege)
     WHERE relkind IN ('r', 'p') AND coalesce(strpos(letters, letter) = 0, guard IS NOT NULL)
       AND has_table_privilege(relowner, oid, privilege)"#;
@@ -95,23 +99,27 @@ impl Guards {
                        pg_get_userbyid(relowner) AS owner, relacl::text AS access
                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                 WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' AND nspname <> 'information_schema'
+            ), parts AS (
+                SELECT relation, NULL::text AS part, is_forced, owner, access FROM tables
+                UNION ALL SELECT relation, attname::text, is_forced, owner, attacl::text
+                FROM pg_attribute JOIN tables ON tables.oid = attrelid WHERE attacl IS NOT NULL
             ), triggers AS (
                 SELECT relation, tgname AS name, tgenabled::text AS mode
                 FROM pg_trigger JOIN tables ON tables.oid = tgrelid WHERE NOT tgisinternal
             )
-            SELECT (SELECT json_agg(it)::text FROM tables it), (SELECT json_agg(it)::text FROM triggers it)";
+            SELECT (SELECT json_agg(it)::text FROM parts it), (SELECT json_agg(it)::text FROM triggers it)";
         let row = tidepool.query_one(sql, &[])?;
         Ok(Guards { tables: row.get(0), triggers: row.get(1) })
     }
 
     /// The statements that give them to PostgreSQL.
-    fn statements(&self, postgres: &mut Transaction<'_>) -> Result<String, Error> {
+    fn statements(&self, postgres: &mut Transaction<'_>) -> Result<Vec<String>, Error> {
         let note = Note::Suspended.read(postgres)?;
         // The planner's guesses for JSON are high, and compiling would lengthen the pause.
         postgres.batch_execute("SET LOCAL jit = off")?;
         let sql = format!("WITH RECURSIVE {COMMON}, {RESTORATION}");
         let rows = postgres.query(&sql, &[&note, &self.tables, &self.triggers])?;
-        Ok(Vec::from_iter(rows.iter().map(|row| row.get::<_, &str>(0))).join("; "))
+        Ok(rows.iter().map(|row| row.get(0)).collect())
     }
 }
 
@@ -125,7 +133,7 @@ pub(super) fn suspend(
         postgres.batch_execute(row.get(1))?;
         tell(News::Progress(&format!(
             "This is undone on PostgreSQL while it follows, and done again when it takes over: {}.",
-            Guards::default().statements(postgres)?
+            Guards::default().statements(postgres)?.join("; ")
         )));
     }
     Ok(())
@@ -136,10 +144,32 @@ pub(super) fn restore(
     guards: &Guards,
     tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
-    let statements = guards.statements(postgres)?;
+    let statements = guards.statements(postgres)?.join("; ");
     if !statements.is_empty() {
         tell(News::Progress(&format!("Restoring on PostgreSQL: {statements}.")));
-        postgres.batch_execute(&statements)?;
+        run_unless_held(postgres, &statements)?;
     }
     Note::Suspended.take(postgres).map(drop)
+}
+
+/// Tries [`restore`] while PostgreSQL still follows, one statement at a time so as not to deadlock with that.
+pub(super) fn rehearse(postgres: &mut Client, guards: &Guards) -> Result<(), Error> {
+    let statements = guards.statements(&mut postgres.transaction()?)?;
+    statements.iter().try_for_each(|it| run_unless_held(&mut postgres.transaction()?, it))
+}
+
+/// ALTER TABLE waits for every reader, and a report or a dump may take hours.
+fn run_unless_held(postgres: &mut Transaction<'_>, statements: &str) -> Result<(), Error> {
+    let mut trial = postgres.savepoint("unless_held")?;
+    match trial.batch_execute(&format!("SET LOCAL lock_timeout = '5s'; {statements}")) {
+        Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => trial.rollback()?,
+        outcome => return Ok(outcome.and_then(|()| trial.commit())?),
+    }
+    let holders = "SELECT coalesce(string_agg(DISTINCT format('process %s of %I', pid, coalesce(usename, backend_type)), ', '), 'now ended')
+        FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE datname = current_database() AND relation >= 16384 AND pid <> pg_backend_pid()";
+    let holders: String = postgres.query_one(holders, &[])?.get(0);
+    Err(Error::Unfit(format!(
+        "a transaction on PostgreSQL ({holders}) holds a table that the return must alter; end it, and go back again"
+    )))
 }
