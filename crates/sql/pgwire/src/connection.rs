@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -39,8 +40,8 @@ pub struct Connection<'a> {
     pub turnstile: Option<&'a dyn Turnstile>,
     /// Where the session's rerun point lies. It means nothing unless the session can rerun.
     rerun_point: RerunPoint,
-    /// How many statements of the next query ran before the rerun point, if it is being replayed.
-    statements_to_skip: usize,
+    /// What a second run has to do before it reads any input.
+    to_replay: Option<RestOfScript>,
     /// The client has asked for the output so far.
     owes_output: bool,
     /// An extended query failed, so all is ignored up to the next Sync.
@@ -49,11 +50,20 @@ pub struct Connection<'a> {
     is_ready: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct RerunPoint {
+    script: Option<RestOfScript>,
+    /// The first input that had not been read.
     input: u64,
-    statement: usize,
     owes_output: bool,
+}
+
+/// A simple query, from one of its statements on. Its message can't be read again, since the earlier
+/// statements may have changed the encoding, or taken the input behind it.
+#[derive(Clone)]
+struct RestOfScript {
+    script: Rc<Script>,
+    first: usize,
 }
 
 /// What is left to do for a message once its bytes are no longer needed.
@@ -61,6 +71,7 @@ struct RerunPoint {
 enum Next {
     Nothing,
     Script(Script),
+    Replay(RestOfScript),
     Finish(Outcome),
     Replicate(Box<ReplicationCommand>),
     Flush,
@@ -80,7 +91,7 @@ impl<'a> Connection<'a> {
             output,
             turnstile: None,
             rerun_point: RerunPoint::default(),
-            statements_to_skip: 0,
+            to_replay: None,
             owes_output: false,
             is_skipping: false,
             is_ready: false,
@@ -125,7 +136,9 @@ impl<'a> Connection<'a> {
 
     /// Handles one message, or else waits for more.
     async fn step(&mut self) -> Result<(), Farewell> {
-        let Some((kind, length)) = self.whole_message()? else {
+        let to_replay = self.to_replay.take();
+        let header = if to_replay.is_some() { Some((b'Q', 0)) } else { self.whole_message()? };
+        let Some((kind, length)) = header else {
             let kept_bytes = self.input.position() - self.rerun_point.input;
             let keeps_too_much = self.session.can_rerun() && kept_bytes > MAX_REPLAY_BYTES;
             if (self.owes_output || keeps_too_much) && !self.release_output().await? {
@@ -133,7 +146,6 @@ impl<'a> Connection<'a> {
             }
             return self.receive().await;
         };
-        let start = self.input.position();
         // The rest of a COPY that has failed begins no request, and nor does a Flush.
         let is_stray = self.is_ready
             && matches!((kind, length), (b'd' | b'c' | b'f', _) | (b'H', frontend::HEADER_BYTES));
@@ -148,7 +160,7 @@ impl<'a> Connection<'a> {
             if let Some(turnstile) = self.turnstile
                 && self.is_ready
                 && self.session.holds_nothing()
-                && !frontend::only_prepares(self.input.unread())
+                && (to_replay.is_some() || !frontend::only_prepares(self.input.unread()))
                 && !turnstile.try_enter()
             {
                 let turn = wait_for_turn(turnstile, self.session.interrupt());
@@ -163,8 +175,7 @@ impl<'a> Connection<'a> {
                 Box::pin(self.catch_up()).await?;
             }
         }
-        let first_statement = std::mem::take(&mut self.statements_to_skip);
-        self.offer_rerun_point(start, first_statement);
+        self.offer_rerun_point(to_replay.clone());
         self.is_ready = false;
         self.output.start_statement();
         if matches!(kind, b'Q' | b'P' | b'B' | b'D') {
@@ -173,15 +184,15 @@ impl<'a> Connection<'a> {
         let unread = self.input.unread();
         let sequel = if kind == b'B' { Sequel::of(unread, length) } else { Sequel::Unknown };
         let message = &self.input.take(length + sequel.length())[..length];
-        let next = match frontend::is_sync(message) {
-            true => Ok(Next::Sync),
-            false => await_apart!(handle(&mut self.session, self.output, message, sequel)),
+        let next = match to_replay {
+            Some(rest) => Ok(Next::Replay(rest)),
+            None if frontend::is_sync(message) => Ok(Next::Sync),
+            None => await_apart!(handle(&mut self.session, self.output, message, sequel)),
         };
         let outcome = match next {
             Ok(Next::Nothing) => Ok(()),
-            Ok(Next::Script(script)) => {
-                await_apart!(self.run_script(&script, start, first_statement))
-            }
+            Ok(Next::Script(script)) => await_apart!(self.run_script(script)),
+            Ok(Next::Replay(rest)) => Box::pin(self.run_rest(rest)).await,
             Ok(Next::Finish(outcome)) => {
                 await_apart!(self.finish(outcome, self.session.must_commit_now()))
             }
@@ -233,9 +244,10 @@ impl<'a> Connection<'a> {
         Ok(frontend::header(unread)?.filter(|(_, length)| *length <= unread.len()))
     }
 
-    fn offer_rerun_point(&mut self, input: u64, statement: usize) {
+    fn offer_rerun_point(&mut self, script: Option<RestOfScript>) {
         if self.session.rerun_point() {
-            self.rerun_point = RerunPoint { input, statement, owes_output: self.owes_output };
+            let input = self.input.position();
+            self.rerun_point = RerunPoint { script, input, owes_output: self.owes_output };
         }
     }
 
@@ -265,9 +277,9 @@ impl<'a> Connection<'a> {
     async fn fail(&mut self, error: SqlError) -> Result<bool, Farewell> {
         match self.session.fail(error).await {
             Failure::Rerun => {
-                let RerunPoint { input, statement, owes_output } = self.rerun_point;
+                let RerunPoint { script, input, owes_output } = self.rerun_point.clone();
                 self.input.rewind(input);
-                (self.statements_to_skip, self.owes_output) = (statement, owes_output);
+                (self.to_replay, self.owes_output) = (script, owes_output);
                 Ok(true)
             }
             // No client expects an error behind a ReadyForQuery, unless it is the last word.
@@ -299,6 +311,7 @@ impl<'a> Connection<'a> {
     /// Waits for more input, or for a reason to end the connection.
     async fn receive(&mut self) -> Result<(), Farewell> {
         let can_rerun = self.session.can_rerun();
+        self.rerun_point.script.take_if(|_| !can_rerun);
         self.input.make_room(if can_rerun {
             self.rerun_point.input
         } else {
@@ -354,17 +367,23 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    /// Runs a simple query that starts at input position `start`.
-    async fn run_script(&mut self, script: &Script, start: u64, first: usize) -> Result<()> {
-        if script.is_empty() {
-            return self.finish(Outcome::Empty, true).await;
-        }
-        for statement in first..script.len() {
-            if script.len() > 1 {
-                self.offer_rerun_point(start, statement);
+    async fn run_script(&mut self, script: Script) -> Result<()> {
+        let outcome = match script.len() {
+            0 => Outcome::Empty,
+            1 => self.session.run(&script, 0).await?,
+            _ => {
+                let whole = RestOfScript { script: Rc::new(script), first: 0 };
+                return await_apart!(self.run_rest(whole));
             }
+        };
+        self.finish(outcome, true).await
+    }
+
+    async fn run_rest(&mut self, RestOfScript { script, first }: RestOfScript) -> Result<()> {
+        for statement in first..script.len() {
+            self.offer_rerun_point(Some(RestOfScript { script: script.clone(), first: statement }));
             self.output.start_statement();
-            let outcome = self.session.run(script, statement).await?;
+            let outcome = self.session.run(&script, statement).await?;
             self.finish(outcome, statement + 1 == script.len()).await?;
         }
         Ok(())

@@ -15,6 +15,7 @@ mod mirror;
 mod newer_clients;
 mod panics;
 mod portals;
+mod query_strings;
 mod reruns;
 mod resets;
 mod scenarios;
