@@ -67,7 +67,7 @@ pub enum SequenceCall {
     Stock(Generation, u64, Values),
     /// Ends the generation. The caller holds the lock of the sequence's row.
     Void,
-    /// The stock, which is left as it is.
+    /// The stock, which is left as it is, and its generation.
     Peek,
 }
 
@@ -130,8 +130,10 @@ impl Dispenser {
             }
             (SequenceCall::Void, _) => _ = self.supplies.remove(&sequence),
             (SequenceCall::Peek, Some(supply)) => {
+                answer.generation = supply.generation;
                 (answer.values, answer.stocks) = (supply.stock, supply.stocks)
             }
+            (SequenceCall::Peek, None) => answer.generation = Generation::NONE,
             _ => {}
         }
         answer

@@ -72,3 +72,17 @@ fn a_quiet_sequence_has_no_gaps_and_every_node_knows_its_last_value() {
     clients[1].batch_execute("SELECT setval('t_id_seq', 7)").unwrap();
     assert_eq!(rows(&mut clients[0], "SELECT nextval('t_id_seq')"), ["8"]);
 }
+
+#[test]
+fn a_stock_that_was_ordered_before_setval_skips_nothing_after_it() {
+    let cluster = start("--nodes 1");
+    let mut client = cluster.connect(0);
+    for draws in [65, 100, 129, 600] {
+        client.batch_execute(&format!("CREATE SEQUENCE s{draws}")).unwrap();
+        let sql = format!(
+            "SELECT CASE n WHEN 0 THEN setval('s{draws}', 5000) ELSE nextval('s{draws}') END
+            FROM generate_series(-{draws}, 1) n"
+        );
+        assert_eq!(rows(&mut client, &sql)[draws..], ["5000", "5001"]);
+    }
+}

@@ -41,13 +41,14 @@ pub(crate) async fn stock(
         return Ok(lock(STOCKING, LockMode::Share, WaitPolicy::Wait).await.map(drop)?);
     }
     lock(STOCKING, LockMode::Update, WaitPolicy::Wait).await?;
-    let before = stocker.call_dispenser(sequence.tree, SequenceCall::Peek).await?;
-    if !is_ahead && before.values.count > 0 {
-        return Ok(());
-    }
     let (errand, wanted) =
         (Errand::begin(engine)?, wanted.min(largest_block(sequence).max(LEAST_STOCK)));
     let counter = Counter::lock(&errand, sequence).await?;
+    // `setval` ends the generation under this lock. Values taken out after that would be refused, and so skipped.
+    let before = stocker.call_dispenser(sequence.tree, SequenceCall::Peek).await?;
+    if before.generation != generation || !is_ahead && before.values.count > 0 {
+        return Ok(());
+    }
     // A stock from the start of a cycle would replace what is left of the last.
     let end = if sequence.increment > 0 { sequence.maximum } else { sequence.minimum };
     if is_ahead && end.abs_diff(counter.position.last_value) < sequence.increment.unsigned_abs() {
