@@ -88,3 +88,30 @@ fn whoever_has_waited_for_a_row_is_heard_after_its_holder() {
         }
     }
 }
+
+#[test]
+fn listeners_on_different_nodes_hear_one_order() {
+    const SENDERS: u16 = 8;
+    const EACH: usize = 300;
+    let cluster = start("--nodes 2");
+    let connect = |node| RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap();
+    let mut listeners = [0, 1].map(connect);
+    listeners.iter_mut().for_each(|it| assert_eq!(it.query("LISTEN rates").lines(), ["LISTEN"]));
+    std::thread::scope(|threads| {
+        for sender in 0..SENDERS {
+            let mut client = connect(sender % 2);
+            threads.spawn(move || {
+                for count in 0..EACH {
+                    let sql = format!("NOTIFY rates, '{sender}.{count}'");
+                    assert_eq!(client.query(&sql).lines(), ["NOTIFY"]);
+                }
+            });
+        }
+    });
+    let [first, second] = listeners.map(|mut listener| {
+        let lines = listener.query("SELECT").lines();
+        Vec::from_iter(lines.into_iter().filter(|it| it.starts_with("notification")))
+    });
+    assert_eq!([first.len(), second.len()], [usize::from(SENDERS) * EACH; 2]);
+    assert_eq!(first.iter().zip(&second).find(|(first, second)| first != second), None);
+}

@@ -21,7 +21,9 @@ use tidepool_base::{
     Change, Field, Fields, Incarnation, Key, KeyRange, Row, Timestamp, TransactionId, TreeId,
 };
 use tidepool_catalog::{Errand, Turns};
-use tidepool_txn::{Engine, EngineError, Interrupt, Premise, RowKey, Transaction, Write};
+use tidepool_txn::{
+    Engine, EngineError, Interrupt, LockMode, Premise, RowKey, Transaction, WaitPolicy, Write,
+};
 
 use super::listeners::{self, Channel};
 use crate::memory::Gauge;
@@ -43,6 +45,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// In reads. A channel stays listed for a while, since listing one makes every thread reload.
 const DELETE_EVERY: u64 = 10;
 const TIDY_EVERY: u64 = 1000;
+const READS_AT_ONCE: usize = 256;
 const WRITES_AT_ONCE: usize = 4096;
 /// A session that lets this much pile up, unread or in one long transaction, is disconnected. So is one
 /// that has more than its share while the node is short of memory.
@@ -161,6 +164,32 @@ struct Reader {
     finished: u64,
     /// The rows that have been handed out, and may not have been deleted.
     delivered: BTreeSet<Key>,
+}
+
+impl Reader {
+    /// The keys of the rows that are still to be handed out, in the order of their commits.
+    async fn undelivered(
+        &self,
+        engine: &Rc<dyn Engine>,
+        errand: &Errand,
+        address: Address,
+        snapshot: Timestamp,
+    ) -> Result<Vec<RowKey>> {
+        let (mut dated, mut rest) = (Vec::new(), address.range());
+        while let Some(rows) = errand.scan(INBOXES, &mut rest, snapshot, READS_AT_ONCE).await? {
+            let keys = rows.iter().map(|(key, _)| RowKey { tree: INBOXES, key: key.into() });
+            let new = Vec::from_iter(keys.filter(|it| !self.delivered.contains(&it.key)));
+            if !new.is_empty() {
+                // Only a lock tells when its row was written.
+                let dating = Errand::begin(engine)?;
+                let locked = dating.lock_all(new.clone(), LockMode::KeyShare, WaitPolicy::Wait);
+                let locked = locked.await?.into_iter();
+                dated.extend(locked.map(|it| it.expect("a wait skips nothing").changed).zip(new));
+            }
+        }
+        dated.sort_by_key(|(committed, _)| *committed);
+        Ok(dated.into_iter().map(|(_, key)| key).collect())
+    }
 }
 
 /// Keeps a mailbox in a channel's audience.
@@ -299,11 +328,13 @@ impl Inbox {
         };
         let number = self.reads_begun.fetch_add(1, SeqCst) + 1;
         let errand = Errand::begin(engine)?;
-        let (snapshot, mut rest) = (errand.snapshot().await?, address.range());
-        while let Some(rows) = errand.scan(INBOXES, &mut rest, snapshot, 256).await? {
+        let snapshot = errand.snapshot().await?;
+        let new = reader.undelivered(engine, &errand, address, snapshot).await?;
+        for keys in new.chunks(READS_AT_ONCE) {
+            let rows = errand.read_all(keys.to_vec(), snapshot).await?;
             let state = self.state.lock();
-            let new = rows.iter().filter(|(key, _)| reader.delivered.insert(Key::from(*key)));
-            for (channel, notification) in new.filter_map(|(_, row)| decode(row)) {
+            reader.delivered.extend(keys.iter().map(|it| it.key.clone()));
+            for (channel, notification) in rows.iter().flatten().filter_map(|row| decode(row)) {
                 let (audience, notification) =
                     (state.channels.get(&channel), Arc::new(notification));
                 audience.iter().flat_map(|it| &it.mailboxes).for_each(|it| it.push(&notification));

@@ -13,9 +13,9 @@
 //! - LISTEN is no write to its client, so it must work on full disks. The node then *owes* the
 //!   entry, and says so by holding a lock until it has written it. Meanwhile no notifier trusts the list.
 //!
-//! Rows sort by a snapshot taken just before their commit. So a transaction that was acknowledged
-//! before another began to commit is heard first. So is one that had a row before another, since the
-//! snapshot is taken only once all locks are held and all predecessors in a chain have committed.
+//! Each read of an inbox is at a snapshot, and hands its rows out in the order of their commits' timestamps. So all
+//! listeners hear one order. Commits that share a timestamp go by their keys, which begin with a snapshot that
+//! was taken once all locks were held and all predecessors in a chain had committed.
 
 pub(crate) mod inbox;
 pub(crate) mod listeners;
