@@ -117,8 +117,10 @@ impl Binder<'_> {
                     return Ok(());
                 };
                 // Before the statement's own condition, which must not see a hidden row.
-                let old = permitted(self, Privileges::UPDATE, Side::Using, true)?;
-                update.condition.insert(0, insist(&of, " (USING expression)", old));
+                let visible = permitted(self, Privileges::SELECT, Side::Using, false)?;
+                update.condition.insert(0, insist(&of, " (USING expression)", visible));
+                let changeable = permitted(self, Privileges::UPDATE, Side::Using, false)?;
+                update.condition.push(insist(&of, " (USING expression)", changeable));
                 let updated = permitted(self, Privileges::UPDATE, Side::Check, true)?;
                 modify.policies.updated = Some(insist(&of, "", updated));
                 return Ok(());
