@@ -266,6 +266,7 @@ impl Session {
                 return Ok(Outcome::Complete(Tag { rows: tag.rows.and(Some(0)), ..tag.clone() }));
             }
             State::Finished(_, None) | State::Failed(..) => {
+                self.request.note_misuse();
                 self.block.refuse_in_failure()?;
                 bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run")
             }

@@ -77,6 +77,11 @@ impl Request {
         (self.purpose, self.refusal) = (None, None);
     }
 
+    /// The error that follows is of the client's own making, whatever the request was for.
+    pub fn note_misuse(&mut self) {
+        self.purpose.take_if(|it| *it != Purpose::Work);
+    }
+
     pub fn note_prepared(&mut self, name: &str) {
         self.decides_freely |= self.undecided.replace(name.to_owned()).is_some();
     }

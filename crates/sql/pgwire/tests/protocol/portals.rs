@@ -152,3 +152,15 @@ fn a_later_error_does_not_undo_what_runs_alone() {
         }
     });
 }
+
+#[test]
+fn running_a_reset_twice_is_an_ordinary_error() {
+    on_both(|connect| {
+        let mut client = connect();
+        for sql in ["RESET ALL", "DISCARD PLANS", "DEALLOCATE ALL", "UNLISTEN *"] {
+            let answer = client.extended(sql).execute("", 0).sync().lines();
+            assert!(answer[1].starts_with("ERROR 55000"), "{sql}: {answer:?}");
+            assert_eq!(client.query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
+        }
+    });
+}
