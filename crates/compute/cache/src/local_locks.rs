@@ -109,8 +109,15 @@ impl PageCache {
             .is_for_reading()
             .then(|| LockedRow { row: Some(row.into_owned().into()), changed });
         let floor = self.site.floors.of_copy(copy.came_at);
-        let caller =
-            Caller { transaction, ticket, page, waited_for_store: false, moves_page: false, floor };
+        let caller = Caller {
+            transaction,
+            ticket,
+            page,
+            waited_for_store: false,
+            has_queued: false,
+            moves_page: false,
+            floor,
+        };
         self.site.outbox.answer(caller, Outcome::Granted(fetched));
         let lock =
             SharedLock { transaction, grant: ticket, page, key: key.clone(), mode: want.mode };

@@ -291,6 +291,7 @@ impl LockTable {
                 deleter.absentees = deleter.absentees.saturating_sub(1);
             }
             let place = if absentees > 0 { 0 } else { place };
+            let operation = Operation { has_queued: true, ..operation };
             row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0, absentees });
             row.has_had_queue = true;
             if row.has_had_deleter {

@@ -41,6 +41,8 @@ pub struct Operation {
     /// Steps to the right since its node last routed it.
     pub steps: u8,
     pub waited_for_store: bool,
+    /// It has been among the waiters for a row.
+    pub has_queued: bool,
     pub action: Action,
 }
 
@@ -381,7 +383,15 @@ impl Operation {
         page: PageId,
         action: Action,
     ) -> Operation {
-        Operation { transaction, ticket, page, steps: 0, waited_for_store: false, action }
+        Operation {
+            transaction,
+            ticket,
+            page,
+            steps: 0,
+            waited_for_store: false,
+            has_queued: false,
+            action,
+        }
     }
 
     pub(crate) fn position(&self) -> Position<'_> {
@@ -595,6 +605,7 @@ pub struct Answer {
     pub ticket: Ticket,
     pub page: PageId,
     pub waited_for_store: bool,
+    pub has_queued: bool,
     pub moves_page: bool,
     /// A timestamp or a draw above this is as good as one that is taken after this answer: see `floor.rs`.
     pub floor: Option<Timestamp>,

@@ -32,18 +32,20 @@ pub(crate) struct Caller {
     pub ticket: Ticket,
     pub page: PageId,
     pub waited_for_store: bool,
+    pub has_queued: bool,
     pub moves_page: bool,
     pub floor: Timestamp,
 }
 
 impl Operation {
     pub(crate) fn caller(&self) -> Caller {
-        let Operation { transaction, ticket, page, waited_for_store, .. } = *self;
+        let Operation { transaction, ticket, page, waited_for_store, has_queued, .. } = *self;
         Caller {
             transaction,
             ticket,
             page,
             waited_for_store,
+            has_queued,
             moves_page: false,
             floor: Timestamp::MAX,
         }
@@ -84,7 +86,8 @@ impl Outbox {
 
     #[inline]
     pub(crate) fn answer(&mut self, caller: Caller, outcome: Outcome) {
-        let Caller { transaction, ticket, page, waited_for_store, moves_page, floor } = caller;
+        let Caller { transaction, ticket, page, waited_for_store, has_queued, moves_page, floor } =
+            caller;
         if ticket != Ticket::NONE {
             let number = transaction.number;
             let floor = Some(floor).filter(|&floor| floor < Timestamp::MAX);
@@ -93,6 +96,7 @@ impl Outbox {
                 ticket,
                 page,
                 waited_for_store,
+                has_queued,
                 moves_page,
                 floor,
                 outcome,

@@ -448,8 +448,10 @@ pub struct Cost {
     /// How often it had to wait for an answer before it could go on, and for how long in all.
     pub round_trips: u64,
     pub waited: std::time::Duration,
-    /// The locks that it had to queue for, or that came with a provisional row.
+    /// The locks on rows that are in demand, or that came with a provisional row.
     pub contended_locks: u64,
+    /// How often it has been among the waiters for a row.
+    pub queued_locks: u64,
 }
 
 impl Cost {
@@ -463,6 +465,7 @@ impl Cost {
             round_trips: self.round_trips + other.round_trips,
             waited: self.waited + other.waited,
             contended_locks: self.contended_locks + other.contended_locks,
+            queued_locks: self.queued_locks + other.queued_locks,
         }
     }
 

@@ -299,7 +299,7 @@ impl CatalogSession {
                 false => Box::pin(lock_parent_rows(transaction, &entries)).await?,
             };
             let view = transaction.view();
-            if batch.len() > 1 && !transaction.is_speculating() {
+            if batch.len() > 1 && !transaction.may_assume() {
                 let wanted = linked
                     .iter()
                     .filter(|(.., obligation)| obligation.cause == Cause::ChildWritten);

@@ -538,6 +538,8 @@ impl Transaction {
 
     /// For a new era, in which nothing that the request was granted or has asked for stands.
     pub fn suspend_locking(&mut self, shard: &mut Services, mut undone: Acquisition) {
+        // The answer that would have told is lost.
+        self.cost.queued_locks += u64::from(undone.waiting_since.is_some());
         for index in 0..undone.items.len() {
             let item = &undone.items[index];
             // It has lost its place in the queue, and perhaps the answer that turned it away.

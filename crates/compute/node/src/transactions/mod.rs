@@ -338,6 +338,7 @@ impl Transaction {
         *if from == shard.me { &mut cost.local_hits } else { &mut cost.remote_operations } += rows;
         cost.page_transfers += u64::from(answer.moves_page);
         cost.store_reads += u64::from(answer.waited_for_store);
+        cost.queued_locks += u64::from(answer.has_queued);
         shard.metrics.local_operations += u64::from(from == shard.me);
         shard.metrics.remote_operations += u64::from(from != shard.me);
         if let Outcome::GrantedMany(rows) = outcome {

@@ -233,6 +233,8 @@ impl Engine for MemoryEngine {
                 }
             }
             Err(Stop::Blocked(blockers)) => {
+                database.open(transaction).cost.queued_locks +=
+                    u64::from(!matches!(request, Request::TableLock { .. }));
                 let open = database.open(transaction);
                 (open.request, open.blockers) = (Some(request), blockers);
                 database.waiting.push((transaction, context.waker().clone()));

@@ -18,6 +18,7 @@ use super::guess::Guess;
 use super::habit::IncrementHabits;
 use super::late_checks::LateChecks;
 use super::rehearsal::Staging;
+use super::waits::Waits;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
 use crate::{EngineError, Request, RowKey, SchemaPremise};
 
@@ -30,8 +31,9 @@ const STEPS_PER_LOOK: u32 = 256;
 pub(super) struct Attempt {
     /// That of its connection.
     pub gate: Option<Rc<Gate>>,
-    /// Whether it may add premises about rows.
+    /// Whether its caller allows premises about rows.
     pub is_speculating: bool,
+    pub waits: Waits,
     pub premises: Premises,
     /// The one premise that never needs a second run.
     pub guess: Option<Guess>,
@@ -83,6 +85,11 @@ impl Premises {
 }
 
 impl Attempt {
+    /// Whether it may add a premise about a row.
+    pub fn may_assume(&self) -> bool {
+        self.is_speculating && !self.waits.has_waited
+    }
+
     pub fn is_unverified(&self) -> bool {
         !self.premises.slots.is_empty() || self.premises.is_following || self.staging.is_staged()
     }
@@ -118,6 +125,11 @@ impl Transaction {
         self.state().attempt.is_speculating
     }
 
+    /// Whether inserts, increments and foreign keys would now be assumed, and so cost no request.
+    pub fn may_assume(&self) -> bool {
+        self.state().attempt.may_assume()
+    }
+
     /// Whether a result or an error that arose so far may rest on a wrong premise.
     pub fn is_unverified(&self) -> bool {
         let state = self.state();
@@ -134,6 +146,7 @@ impl Transaction {
         let State { attempt, buffer, savepoints, .. } = &mut *self.state();
         assert!(!attempt.is_unverified());
         attempt.draws.forget_used();
+        attempt.waits.has_waited = false;
         attempt.midway = Some(Midway { step: buffer.now(), next_savepoint: savepoints.next() });
     }
 

@@ -267,7 +267,7 @@ impl Transaction {
         {
             let mut state = self.usable_state()?;
             let position = state.buffer.touch(row)?;
-            if state.attempt.is_speculating && state.buffer.slot(position).is_blank() {
+            if state.attempt.may_assume() && state.buffer.slot(position).is_blank() {
                 // Values that are left over were drawn ahead of this key's lock.
                 let is_late = state.attempt.draws.has_spare_values();
                 state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
@@ -297,7 +297,7 @@ impl Transaction {
     /// Whether [`Self::insert`] would assume that this key is free.
     pub fn will_assume_free(&self, row: &RowKey) -> bool {
         let state = self.state();
-        state.attempt.is_speculating && state.buffer.find(row).is_none_or(Slot::is_blank)
+        state.attempt.may_assume() && state.buffer.find(row).is_none_or(Slot::is_blank)
     }
 
     /// For a key that [`Self::insert`] has found taken. If a SERIALIZABLE transaction had looked in
@@ -361,7 +361,7 @@ impl Transaction {
             if is_deferred && !state.trees_with_deferred.contains(&row.tree) {
                 state.trees_with_deferred.push(row.tree);
             }
-            if count == 0 && state.attempt.is_speculating && !state.attempt.would_count_twice(row) {
+            if count == 0 && state.attempt.may_assume() && !state.attempt.would_count_twice(row) {
                 let change = Change::Edit(increment.edits.clone());
                 state.assume(position, Premise::escrow(increment));
                 return state.write(position, change).map(|()| true);
@@ -648,7 +648,7 @@ impl State {
 
     /// Under a fixed snapshot, whether a row "exists" depends on more than its newest version.
     fn may_assume_rows(&self) -> bool {
-        self.attempt.is_speculating && self.isolation == Isolation::ReadCommitted
+        self.attempt.may_assume() && self.isolation == Isolation::ReadCommitted
     }
 
     pub(super) fn may_escrow(&self) -> bool {

@@ -32,6 +32,7 @@ mod table_locks;
 mod two_phase;
 mod uses;
 mod view;
+mod waits;
 mod wary;
 
 use std::cell::{RefCell, RefMut};

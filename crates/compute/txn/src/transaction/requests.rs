@@ -124,6 +124,7 @@ impl Transaction {
         );
         if may_wait {
             interrupt.toggle_lock_wait();
+            self.before_possible_wait(&request);
         }
         engine.submit(*id, request);
         Ok(Asking::Submitted { transaction: self, is_interruptible, may_wait, has_slept: false })
@@ -133,6 +134,7 @@ impl Transaction {
         let interrupt = &self.0.interrupt;
         if may_wait {
             interrupt.toggle_lock_wait();
+            self.after_possible_wait(reply.as_ref().ok());
             if !matches!(reply, Err(EngineError::Cancelled)) {
                 interrupt.withdraw(EngineError::LockTimeout);
             }

@@ -10,7 +10,7 @@
 //! has shown its client nothing joins one, and it runs as if it had arrived when its turn came.
 
 use super::{Result, Source, State, Transaction, View};
-use crate::{EngineError, KeyLock, Premise, Reply, Request, RowKey, WaitPolicy};
+use crate::{EngineError, KeyLock, Reply, Request, RowKey, WaitPolicy};
 
 impl View {
     /// Makes a view that has no snapshot wary.
@@ -69,10 +69,7 @@ impl Transaction {
     /// [`Request::Acquire`], which is refused if a lock is busy. For a premise that means a second run, and rightly at
     /// once: one that came after the wait would take a later snapshot.
     pub(super) async fn acquire_warily(&self, needs: Vec<KeyLock>) -> Result<Reply> {
-        let joins_crowd = |(row, _, premise): &KeyLock| {
-            matches!(premise, Premise::Successor { .. }) && self.0.engine.is_crowded(row)
-        };
-        if needs.iter().any(joins_crowd) {
+        if self.joins_crowd(&needs) {
             self.state().views.iter_mut().for_each(|view| view.is_wary = false);
             return self.request(Request::Acquire(needs)).await;
         }

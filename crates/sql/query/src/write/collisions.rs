@@ -13,7 +13,7 @@ impl TableWriter {
     /// Whether each unique key of a new row at `at` would take a request of its own.
     pub(super) fn would_lock_singly(&self, host: &dyn Host, at: &RowKey) -> bool {
         let transaction = host.transaction();
-        !transaction.is_speculating()
+        !transaction.may_assume()
             && self.layout.table.indexes.iter().any(|index| index.unique)
             && !transaction.has_spilled()
             && !transaction.has_touched_key(at)

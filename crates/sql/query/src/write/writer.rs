@@ -296,7 +296,7 @@ impl TableWriter {
     /// first, so any error that a conflict would have forestalled then makes it run again.
     pub(crate) async fn will_assume_free(&self, host: &mut dyn Host, row: &[Value]) -> bool {
         let table = &self.layout.table;
-        if table.primary_key.is_none() || !host.transaction().is_speculating() {
+        if table.primary_key.is_none() || !host.transaction().may_assume() {
             return false;
         }
         let unique = table.indexes.iter().enumerate().filter(|(_, index)| index.unique);
