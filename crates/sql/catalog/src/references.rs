@@ -232,6 +232,9 @@ impl Children<'_> {
             let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
             let Locked { row: newest, changed, lock, .. } = locked.expect("a wait skips nothing");
             if changed {
+                if transaction.fixed_snapshot().is_some() && (mode.writes() || newest.is_none()) {
+                    return Err(EngineError::ConcurrentUpdate.into());
+                }
                 // A child that has moved must not be missed. One that has taken its key is a child
                 // too.
                 Departure::check(&self.view, &self.link.child, &at).await?;

@@ -365,9 +365,12 @@ impl<'p> Writing<'p> {
         let Some(ConflictUpdate { excluded, shared, assignments, condition }) = &conflict.update
         else {
             let transaction = host.transaction();
-            // An index entry doesn't tell whether its row has changed since the snapshot.
+            // An index entry doesn't tell whether its row has changed since the snapshot, or is about to.
             if lock.is_none() && transaction.fixed_snapshot().is_some() {
-                let locked = transaction.lock_newest(&at, LockMode::KeyShare).await?;
+                let locked = match transaction.lock_to_insert(&at).await? {
+                    Some(locked) => locked,
+                    None => transaction.lock_newest(&at, LockMode::KeyShare).await?,
+                };
                 if locked.changed {
                     return Err(EngineError::ConcurrentUpdate.into());
                 }
