@@ -138,6 +138,12 @@ impl Database {
             self.lock(id, row, LockMode::KeyShare)?.row.ok_or(Stop::Refused)?;
         }
         if commit.schema.as_ref().is_some_and(|it| it.version != self.schema_version) {
+            // As on a node, new keys are not kept for the next run, which would leave a gap in their sequence.
+            let is_insert =
+                |it: &Write| matches!(it.claim, Premise::Absent | Premise::Late | Premise::Any);
+            if commit.required.is_empty() && commit.writes.iter().all(is_insert) {
+                return Err(Stop::Refused);
+            }
             _ = commit
                 .writes
                 .iter()
