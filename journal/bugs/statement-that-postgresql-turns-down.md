@@ -1,18 +1,26 @@
-# A few statements that PostgreSQL turns down are run
+# A few statements that PostgreSQL turns down were run
 
-Area: statements. Kind: promise. Outcome: left.
+Area: statements. Kind: promise. Outcome: fixed.
 
-Found by comparing probes, and some 650 random schemas with keys, triggers and partitions under random writes and DDL.
-In each the statement does what it says, and no constraint is left broken.
+Found by comparing probes, and some 650 random schemas with keys, triggers and partitions under random writes and DDL:
+`statements/statement_that_postgresql_turns_down.py`. In each the statement did what it said, and no constraint was left broken.
+They were left at first, because each fix only turns away a statement that works.
 
-Deferred keys are checked after all deferred triggers, and the orphans of SET DEFAULT after the action's own triggers,
-where PostgreSQL has one queue. TRUNCATE, CREATE INDEX and most of ALTER TABLE go on while a key's check is pending,
-and it is made at the commit. A trigger that updates its own row to the same values gets no 27000, and a row that it
-returns is fitted to the columns' modifiers. In PL/pgSQL a variable does not make a column of `ON CONFLICT (...)`
-ambiguous, nor a record hide a table's column; a record's field may change its type; and EXECUTE runs SELECT INTO.
-A generated column may be set to DEFAULT through a view.
+| What ran | Cause | Fix |
+|---|---|---|
+| A deferred key that a later trigger mends | Keys were checked after all triggers. | [One queue](set-constraints-reorders-deferred-work.md): 23503. |
+| TRUNCATE while a check is pending | Only triggers counted. | A check counts for the table whose write asked for it: 55006. |
+| A trigger or function that updates its statement's row to the same values | Values were compared. | The step of the row's last write is: 27000. |
+| A variable named like a column of `ON CONFLICT (...)` | Variables were not looked at. | 42702. |
+| PREPARE TRANSACTION after LOCK of a temporary table | That lock was never taken. | It is: 0A000. |
 
-They were left because each fix would only turn away a statement that works, and the first needs one queue for both
-kinds.
+PostgreSQL checks a row's last version, and here a check is of a key's value. So one queue alone would have refused an insert, a trigger that mends it, and an update of that row,
+which PostgreSQL accepts. An update or a deletion of a child therefore postpones the equal checks before it, also those of other rows with that key.
 
-`tests/known-issues/statements/statement_that_postgresql_turns_down.py` shows four.
+**What is left.** The orphans of SET DEFAULT are checked after the action's own triggers. CREATE INDEX and most of ALTER TABLE go on while a key's check is pending.
+A row that a trigger returns is fitted to the columns' modifiers. In PL/pgSQL a record does not hide a table's column, its field may change its type,
+and EXECUTE runs SELECT INTO. A generated column may be set to DEFAULT through a view.
+
+**Cost.** A program that relied on one of the five now gets PostgreSQL's error.
+
+**Tests.** In `pgwire/tests/scenarios`: `alone/order-of-deferred-work.txt`, `alone/written-twice-or-named-twice.txt` and `two-phase/locked-temporary-table.txt`.

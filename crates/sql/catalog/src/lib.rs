@@ -70,7 +70,7 @@ pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
 pub use cache::{CatalogCache, NodeCatalog, RowKeys, Spawner};
 pub use collation::{Collation, DefinedCollation};
 pub use database::{Database, NewIds, renumbered};
-pub use deferral::{Event, Firing};
+pub use deferral::{Claim, DueWork, Event, Firing};
 pub use defined_type::{Composite, Domain, Enum, Range};
 pub use departure::Departure;
 pub use describe::value_list;

@@ -73,6 +73,10 @@ impl CatalogSession {
         // A loop over a long list of objects comes by here, and may never wait.
         tidepool_types::check_interrupt()?;
         if self.has_to_itself(transaction, object) {
+            // By this PREPARE TRANSACTION knows that it was used.
+            if self.temporary.borrow().objects.contains_key(&object) {
+                transaction.enter(object.table_lock()).await?;
+            }
             return self.close_definition(transaction, object).await;
         }
         let hold = async |lock, mode| transaction.hold_table_lock(lock, mode, waits).await;

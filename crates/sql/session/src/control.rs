@@ -141,7 +141,7 @@ impl Session {
         // A trigger may open a cursor WITH HOLD, and a held cursor's query may queue a trigger.
         loop {
             if self.catalog.has_firings() {
-                Box::pin(tidepool_query::fire_deferred(self, None)).await?;
+                Box::pin(tidepool_query::work_off_deferred(self, true)).await?;
             }
             if self.portals.named().is_empty()
                 || !Box::pin(self.hold_cursors()).await?

@@ -44,7 +44,7 @@ impl Session {
         self.begin(None).await?;
         self.portals.unnamed = None;
         if self.catalog.has_firings() {
-            tidepool_query::fire_deferred(self, None).await?;
+            tidepool_query::work_off_deferred(self, true).await?;
         }
         if self.portals.has_new_held() {
             bail!(

@@ -256,6 +256,16 @@ impl Transaction {
         Ok(())
     }
 
+    /// Its later writes have this step or a higher one.
+    pub fn next_step(&self) -> u64 {
+        self.state().buffer.now()
+    }
+
+    /// For a key that it has just locked.
+    pub fn has_written_since(&self, row: &RowKey, step: u64) -> bool {
+        self.state().buffer.find(row).and_then(Slot::newest).is_some_and(|it| it.0 >= step)
+    }
+
     /// Whether it has locked, written or assumed anything of a key.
     pub fn has_touched_key(&self, row: &RowKey) -> bool {
         self.state().buffer.find(row).is_some_and(|slot| !slot.is_blank())

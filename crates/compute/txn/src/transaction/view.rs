@@ -313,7 +313,7 @@ impl View {
         self.transaction.state().views[self.position].is_repeatable
     }
 
-    pub(super) fn step(&self) -> Step {
+    pub fn step(&self) -> Step {
         self.transaction.state().views[self.position].step
     }
 

@@ -447,13 +447,9 @@ impl Ddl<'_> {
                 }
             }
         }
-        for key in keys {
-            self.session
-                .set_deferred(&self.transaction, key, statement.deferred, self.host.context())
-                .await?;
-            if !statement.deferred {
-                tidepool_query::fire_deferred(self.host, key).await?;
-            }
+        keys.into_iter().for_each(|key| self.session.set_deferred(key, statement.deferred));
+        if !statement.deferred {
+            tidepool_query::work_off_deferred(self.host, false).await?;
         }
         Ok(())
     }

@@ -36,7 +36,7 @@ impl Ddl<'_> {
         self.host.audit(Reach::Named, &named).await?;
         self.include_children(&mut tables, cascades(statement.behavior())).await?;
         for &id in &tables {
-            if self.session.has_firings_on(id) {
+            if self.session.has_events_on(id) {
                 return Err(pending_triggers("TRUNCATE", &self.table(id)?.name));
             }
             self.fire_truncate_triggers(id, true).await?;

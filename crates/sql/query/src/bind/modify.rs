@@ -575,6 +575,7 @@ impl Binder<'_> {
                     .expr
                 }
                 (None, Some((position, _))) => {
+                    self.refuse_if_also_variable(&[&element.name])?;
                     self.note(-1, Referent::Field((table.id, position)));
                     Expr::Slot(of.column(position))
                 }

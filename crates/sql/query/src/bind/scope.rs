@@ -460,23 +460,14 @@ impl Binder<'_> {
                 .ok_or_else(|| self.missing_item(last))?;
             return Ok(Column::new(last, row));
         }
-        let precedence = self
-            .variables
-            .filter(|_| self.inlined().is_none())
-            .map_or(Precedence::Column, Variables::precedence);
-        if precedence == Precedence::Variable
+        if self.precedence() == Precedence::Variable
             && let Ok(Some(variable)) = self.find_variable(&names)
         {
             return Ok(variable);
         }
-        match (self.find_column(&names)?, self.find_variable(&names)) {
-            (Some(_), Ok(Some(_))) if precedence == Precedence::Neither => {
-                let name = names.join(".");
-                Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
-                    .with_detail("It could refer to either a PL/pgSQL variable or a table column."))
-            }
-            (Some(column), _) => Ok(column),
-            (None, variable) => match (variable?, &names[..]) {
+        match self.find_column(&names)? {
+            Some(column) => self.refuse_if_also_variable(&names).map(|()| column),
+            None => match (self.find_variable(&names)?, &names[..]) {
                 (Some(variable), _) => Ok(variable),
                 (None, [.., item, _]) if self.find_item(&names[..names.len() - 1])?.is_none() => {
                     Err(self.missing_item(item))
@@ -493,6 +484,23 @@ impl Binder<'_> {
                 (None, _) => bail!(UNDEFINED_COLUMN, "column \"{last}\" does not exist"),
             },
         }
+    }
+
+    fn precedence(&self) -> Precedence {
+        let variables = self.variables.filter(|_| self.inlined().is_none());
+        variables.map_or(Precedence::Column, Variables::precedence)
+    }
+
+    /// For the name of a column.
+    pub(super) fn refuse_if_also_variable(&self, names: &[&str]) -> Result<()> {
+        if matches!(self.find_variable(names), Ok(Some(_)))
+            && self.precedence() == Precedence::Neither
+        {
+            let name = names.join(".");
+            return Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+                .with_detail("It could refer to either a PL/pgSQL variable or a table column."));
+        }
+        Ok(())
     }
 
     /// PostgreSQL reads `item.name` as `name(item)` if there is no such column.

@@ -471,8 +471,7 @@ impl<'p> Writing<'p> {
     /// error if a function did it, and if another part of the statement did, that part wins.
     async fn is_as_locked(&self, at: &RowKey, run: &Run<'p>, host: &mut dyn Host) -> Result<bool> {
         if run.program.calls_functions {
-            let old = &run.slots[self.modify.of.columns()];
-            Box::pin(self.writer.expect_unchanged(host, at, old)).await?;
+            Box::pin(self.writer.expect_unchanged(host, at, run.view().step())).await?;
         } else if run.program.ctes.iter().any(|cte| cte.writes) {
             let locked =
                 Box::pin(run.view().lock(at, LockMode::NoKeyUpdate, WaitPolicy::Wait)).await?;

@@ -8,6 +8,9 @@
 //! for good, since any write that could break it makes a check of its own. Where that is not so
 //! (`plan/early_checks.rs`), none is made early. One that fails may yet
 //! be mended, and is final only before the first step that was queued after it, or at the end.
+//!
+//! What is deferred joins the transaction's queue before any step that was queued with it runs. So it comes after
+//! what the statement's functions and BEFORE triggers have deferred, and before what its AFTER triggers do.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -35,10 +38,18 @@ struct State {
     steps: VecDeque<(Step, usize)>,
     checks: Checks,
     checks_only_in_turn: bool,
+    deferred: Vec<Deferred>,
     batches: Vec<Batch>,
     bytes: usize,
     /// A worker makes no check and puts none off. It hands them all to its leader.
     is_for_leader: bool,
+}
+
+pub(super) enum Deferred {
+    Check(Obligation),
+    /// See [`tidepool_catalog::CatalogSession::postpone`].
+    Postponement(Obligation),
+    Trigger(Arc<TableLayout>, Box<Queued>),
 }
 
 enum Step {
@@ -97,7 +108,7 @@ impl Agenda {
                 layout.may_fire_for(*event, assigned)
             }
         };
-        if state.steps.iter().any(would_be_lost) {
+        if state.steps.iter().any(would_be_lost) || !state.deferred.is_empty() {
             return Err(SqlError::internal("a worker has queued a trigger or a cascade"));
         }
         Ok(state.checks.into_list())
@@ -112,7 +123,7 @@ impl Agenda {
             let deferrable =
                 keys.iter().find(|it| it.id == check.key).and_then(|it| it.deferrability());
             match check.cause != Cause::ParentRestricted && session.defers(check.key, deferrable) {
-                true => session.defer(check),
+                true => self.defer(Deferred::Check(check)),
                 false => self.add_check(check),
             }
         }
@@ -121,6 +132,32 @@ impl Agenda {
 
     pub(super) fn add_check(&self, obligation: Obligation) {
         self.0.borrow_mut().checks.push(obligation);
+    }
+
+    pub(super) fn defer(&self, work: Deferred) {
+        let deferred = &mut self.0.borrow_mut().deferred;
+        match (deferred.last(), &work) {
+            (Some(Deferred::Check(last)), Deferred::Check(next))
+            | (Some(Deferred::Postponement(last)), Deferred::Postponement(next))
+                if last == next => {}
+            _ => deferred.push(work),
+        }
+    }
+
+    /// A function may have said SET CONSTRAINTS since the write.
+    async fn hand_over_deferred(&self, host: &mut dyn Host) -> Result<()> {
+        let deferred = std::mem::take(&mut self.0.borrow_mut().deferred);
+        for work in deferred {
+            host.transaction().breathe().await?;
+            let session = host.catalog_session();
+            match work {
+                Deferred::Check(check) if session.still_defers(check.key) => session.defer(check),
+                Deferred::Check(check) => self.add_check(check),
+                Deferred::Postponement(check) => session.postpone(check),
+                Deferred::Trigger(layout, call) => drop(layout.fire(host, *call).await?),
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn add_action(&self, action: Action) {
@@ -135,7 +172,10 @@ impl Agenda {
     ) -> Result<()> {
         let mut state = self.0.borrow_mut();
         state.reserve(call.size_bytes(), host)?;
-        state.push(Step::RowTrigger(layout.clone(), call));
+        match call.is_deferred(&layout.table, host) {
+            true => state.deferred.push(Deferred::Trigger(layout.clone(), Box::new(call))),
+            false => state.push(Step::RowTrigger(layout.clone(), call)),
+        }
         Ok(())
     }
 
@@ -239,13 +279,22 @@ impl Agenda {
 
     pub fn is_empty(&self) -> bool {
         let state = self.0.borrow();
-        state.steps.is_empty() && state.checks.is_empty()
+        state.steps.is_empty() && state.checks.is_empty() && state.deferred.is_empty()
     }
 
     /// Enforces foreign keys, and fires the AFTER triggers.
     pub async fn work_off(&self, host: &mut dyn Host) -> Result<()> {
         let (mut cascades, next) = (Cascades::default(), || self.0.borrow_mut().steps.pop_front());
-        while let Some((step, checks_due)) = next() {
+        let mut steps_until_handover = 0;
+        loop {
+            if steps_until_handover == 0 {
+                if !self.0.borrow().deferred.is_empty() {
+                    Box::pin(self.hand_over_deferred(host)).await?;
+                }
+                steps_until_handover = self.0.borrow().steps.len();
+            }
+            let Some((step, checks_due)) = next() else { break };
+            steps_until_handover -= 1;
             host.transaction().breathe().await?;
             match step {
                 Step::Action(action) => {

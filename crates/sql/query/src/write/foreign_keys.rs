@@ -10,6 +10,7 @@ use tidepool_catalog::{
 use tidepool_txn::LockMode;
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
+use super::agenda::Deferred;
 use super::{Agenda, TableLayout, TableWriter};
 use crate::Acting;
 use crate::{Event, Host, RelationUse};
@@ -40,6 +41,10 @@ impl TableWriter {
         if let Some(old) = old {
             let is_due = |key: &ForeignKey| !self.is_moving || key.parent == layout.table.id;
             self.note_orphans(host, layout, old, new, is_due);
+            // Only a trigger can tell when a check is made.
+            if host.catalog_session().has_firings() && !self.agenda.is_for_leader() {
+                self.postpone_checks_of(host, old);
+            }
         }
         let is_kept = |columns: &[u16]| old.is_some_and(|old| is_same(old, new, columns));
         let table = &layout.table;
@@ -57,7 +62,7 @@ impl TableWriter {
                 };
                 let obligation = Obligation { child: table.id, key: index.id, reference, cause };
                 match cause == Cause::KeyTaken && session.defers(index.id, index.deferrable) {
-                    true => session.defer(obligation),
+                    true => self.agenda.defer(Deferred::Check(obligation)),
                     false => self.agenda.add_check(obligation),
                 }
             }
@@ -70,6 +75,18 @@ impl TableWriter {
                     key,
                     Obligation { child: table.id, key: key.id, reference, cause },
                 );
+            }
+        }
+    }
+
+    fn postpone_checks_of(&self, host: &dyn Host, old: &[Value]) {
+        let (table, cause) = (&self.layout.table, Cause::ChildWritten);
+        for key in &table.foreign_keys {
+            if host.catalog_session().defers(key.id, key.deferrability())
+                && let Some(reference) = key.values_to_check(old)
+            {
+                let check = Obligation { child: table.id, key: key.id, reference, cause };
+                self.agenda.defer(Deferred::Postponement(check));
             }
         }
     }
@@ -127,7 +144,7 @@ impl TableWriter {
         match host.catalog_session().defers(key.id, key.deferrability())
             && !self.agenda.is_for_leader()
         {
-            true => host.catalog_session().defer(obligation),
+            true => self.agenda.defer(Deferred::Check(obligation)),
             false => self.agenda.add_check(obligation),
         }
     }

@@ -19,7 +19,7 @@ pub(crate) use confinement::evaluate_for;
 pub use layout::TableLayout;
 pub(crate) use layout::{DomainCheck, IndexShape};
 pub use recomputer::Recomputer;
-pub use triggers::fire_deferred;
+pub use triggers::work_off_deferred;
 pub use writer::TableWriter;
 pub(crate) use writer::already_modified;
 

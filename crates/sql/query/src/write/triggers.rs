@@ -1,6 +1,6 @@
 //! Which triggers fire, and with what.
 
-use tidepool_catalog::{Firing, ObjectId, Table, Trigger};
+use tidepool_catalog::{DueWork, Firing, Table, Trigger};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::{TableLayout, evaluate_for};
@@ -66,6 +66,11 @@ impl Queued {
     /// triggers whose names start like this.
     pub fn precedes_foreign_keys(&self, table: &Table) -> bool {
         table.triggers[self.trigger].name.as_str() < "RI_ConstraintTrigger"
+    }
+
+    pub fn is_deferred(&self, table: &Table, host: &dyn Host) -> bool {
+        let trigger = &table.triggers[self.trigger];
+        host.catalog_session().defers(trigger.id, trigger.deferrable)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -192,18 +197,26 @@ impl TableLayout {
     }
 }
 
-/// Fires what has been put off, of one constraint trigger or of all, and what that puts off in
-/// turn.
-pub async fn fire_deferred(host: &mut dyn Host, only: Option<ObjectId>) -> Result<()> {
-    let (session, mut position) = (host.catalog_session().clone(), 0);
-    while let Some(Firing { table, trigger, event, old, new }) =
-        session.take_firing(only, &mut position)
-    {
-        host.transaction().breathe().await?;
-        let catalog = session.last_seen();
-        let Some(table) = catalog.table(table) else { continue };
-        if let Some(trigger) = table.triggers.iter().find(|it| it.id == trigger) {
-            host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await?;
+/// Fires the triggers and makes the checks that have been put off, and what those put off in turn.
+/// Unless the transaction `is_ending`, it leaves those that are still deferred.
+pub async fn work_off_deferred(host: &mut dyn Host, is_ending: bool) -> Result<()> {
+    let session = host.catalog_session().clone();
+    while let Some(mut claim) = session.claim_deferred(is_ending) {
+        while let Some(work) = session.take_due(&mut claim) {
+            host.transaction().breathe().await?;
+            match work {
+                DueWork::Checks(checks) => {
+                    Box::pin(session.check_references(host.transaction(), &checks, host.context()))
+                        .await?
+                }
+                DueWork::Firing(Firing { table, trigger, event, old, new }) => {
+                    let catalog = session.last_seen();
+                    let Some(table) = catalog.table(table) else { continue };
+                    if let Some(trigger) = table.triggers.iter().find(|it| it.id == trigger) {
+                        host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await?;
+                    }
+                }
+            }
         }
     }
     Ok(())

@@ -355,10 +355,11 @@ impl TableWriter {
         }
         if self.has_triggers() {
             let occasion = Occasion { event: Event::Update, old: Some(old), new: None, assigned };
+            let step = host.transaction().next_step();
             if !Box::pin(layout.fire_before(host, occasion, Some(new))).await? {
                 return Ok(false);
             }
-            Box::pin(self.expect_unchanged(host, &at, old)).await?;
+            Box::pin(self.expect_unchanged(host, &at, step)).await?;
         }
         if self.is_routing() && !Box::pin(layout.admits(host, new)).await? {
             return Ok(Box::pin(self.move_row(host, &at, old, new, policy)).await?.is_some());
@@ -431,10 +432,11 @@ impl TableWriter {
         if self.has_triggers() {
             let occasion =
                 Occasion { event: Event::Delete, old: Some(old), new: None, assigned: &[] };
+            let step = host.transaction().next_step();
             if !Box::pin(self.layout.fire_before(host, occasion, None)).await? {
                 return Ok(false);
             }
-            Box::pin(self.expect_unchanged(host, &at, old)).await?;
+            Box::pin(self.expect_unchanged(host, &at, step)).await?;
         }
         departure.write(host.transaction(), &self.layout.table, &at)?;
         let indexes = &self.layout.table.indexes;
@@ -450,18 +452,16 @@ impl TableWriter {
         self.written(host, Event::Delete, Some(old), None).await.map(|()| true)
     }
 
-    /// For after a trigger or function has run, which could have written the row itself.
+    /// For after a trigger or function has run, which could have written the row itself since `step`.
     pub(crate) async fn expect_unchanged(
         &self,
         host: &mut dyn Host,
         at: &RowKey,
-        old: &[Value],
+        step: u64,
     ) -> Result<()> {
-        let mut newest = Vec::new();
-        if let Some(row) = host.transaction().lock_newest(at, LockMode::NoKeyUpdate).await?.row {
-            self.layout.table.decode_row(&row, &mut newest)?;
-        }
-        if newest != old {
+        // This brings back a write that has spilled.
+        host.transaction().lock_newest(at, LockMode::NoKeyUpdate).await?;
+        if host.transaction().has_written_since(at, step) {
             return Err(already_modified());
         }
         Ok(())
