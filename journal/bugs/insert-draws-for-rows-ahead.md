@@ -1,10 +1,16 @@
-# An INSERT draws for its later rows before it waits for an earlier one
+# An INSERT drew for its later rows before it waited for an earlier one
 
-Area: fast-paths. Kind: promise. Outcome: left.
+Area: fast-paths. Kind: promise. Outcome: fixed.
 
-Newly found, as a sibling of `spare-values-outlive-a-freed-key.md`. `tests/known-issues/fast-paths/insert_draws_for_rows_ahead.py` shows it, and passes on PostgreSQL.
+Found as a sibling of `spare-values-outlive-a-freed-key.md`: `fast-paths/insert_draws_for_rows_ahead.py`. The later rows got lower ids than those of the key's last holder.
 
-**Cause.** An INSERT whose only effects are draws makes up to 256 rows, and then locks all their keys in one request (`plan/effects.rs`).
+**Cause.** An INSERT whose only effects are draws made up to 256 rows, and then locked all their keys in one request. It was left at first, since rows can't be made again.
 
-**Why it is left.** Whether a key is held is known only after the rows are made, and they can't be made again. To make them one at a time would cost every
-large INSERT with a serial column a round trip for each row. As in PostgreSQL, each row's own values are drawn before its own key is locked, and no value comes twice.
+**Fix.** If a unique key has no drawn column, the rows are made without their draws (`plan/draws.rs`). Their keys are locked up to the first that is taken or busy, without a wait.
+Then the rows up to that one draw, and are inserted.
+
+**Cost,** only for such tables. A batch takes one more round trip, and none is left to workers. Rows go one at a time after a collision, and where their keys can't be known ahead:
+the source draws elsewhere than once in its select list, or the table has partitions, generated columns, policies or exclusions.
+On a busy machine, a debug build took 4 to 16 s for 100,000 rows in batches, and 15 s for 20,000 one at a time. A release build from before took about 1.2 s and 0.2 s.
+
+**Test.** `pgwire/tests/scenarios/together/draws-after-waits.txt`.

@@ -162,6 +162,7 @@ impl Binder<'_> {
             layout,
             action,
             may_read_ahead: false,
+            draws_in_turn: false,
             policies: Default::default(),
             aftermath: aftermath.clone(),
         };

@@ -33,6 +33,7 @@ impl Inserter {
                 conflict: None,
             },
             may_read_ahead: true,
+            draws_in_turn: false,
             policies: Default::default(),
             aftermath: None,
         });

@@ -1,7 +1,7 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
 use tidepool_base::Key;
-use tidepool_txn::{EngineError, Isolation, LockMode, LockUse, Locked, RowKey, WaitPolicy};
+use tidepool_txn::{EngineError, Isolation, LockMode, LockUse, Locked, RowKey, Source, WaitPolicy};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
@@ -23,6 +23,8 @@ const MAX_ASSUMED_ROWS: usize = 16;
 /// The legs of a transfer may be hot, and only a lock that is taken by itself can join a chain.
 const MOST_ROWS_LOCKED_SINGLY: usize = 3;
 const MAX_LATER_BATCH_ROWS: usize = 1024;
+/// Where one new row's key was taken, the next ones' often are, and locking ahead would be in vain.
+const SINGLE_TURNS_AFTER_COLLISION: usize = 16;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 const DOUBT_AFTER_CONFLICT: u8 = 32;
@@ -39,6 +41,12 @@ pub struct Writing<'p> {
     ahead: Vec<Value>,
     /// The numbers of those that are still to be inserted.
     pending: std::ops::Range<usize>,
+    /// Those before this one are whole, and have had their keys locked ahead.
+    ready_until: usize,
+    /// The columns that the others still lack: see [`Modify::draws_in_turn`].
+    undrawn: Vec<usize>,
+    /// How many more rows are completed one at a time.
+    single_turns: usize,
     memory: Reservation,
     /// ON CONFLICT has not come into play lately, as with idempotency keys.
     expects_no_conflict: bool,
@@ -69,8 +77,6 @@ enum Stage {
     /// The BEFORE STATEMENT triggers are due.
     Beginning,
     Reading,
-    /// Rows to insert have been made, and none of their keys is locked yet.
-    Gathered,
     Writing,
     /// The row is in the slots.
     Written,
@@ -100,6 +106,12 @@ impl<'p> Writing<'p> {
         let assigned = modify.action.parts().flat_map(Action::assignments).map(|it| it.0);
         let mut writer = TableWriter::new(modify.layout.clone()).setting(assigned);
         writer.stays_in_partition = matches!(modify.action, Action::Insert { .. });
+        let undrawn = match &modify.action {
+            Action::Insert { values, .. } if modify.draws_in_turn && modify.may_read_ahead => {
+                (0..values.len()).filter(|&column| values[column].has_effects()).collect()
+            }
+            _ => Vec::new(),
+        };
         Writing {
             node,
             modify,
@@ -109,6 +121,9 @@ impl<'p> Writing<'p> {
             row: vec![Value::Null; modify.of.table.columns.len()],
             ahead: Vec::new(),
             pending: 0..0,
+            ready_until: 0,
+            undrawn,
+            single_turns: 0,
             memory: run.reservation(),
             expects_no_conflict: false,
             expects_conflict: false,
@@ -165,14 +180,25 @@ impl<'p> Writing<'p> {
             _ if self.stage == Stage::Beginning => {
                 Box::pin(self.begin(host)).await.map(|()| false)?
             }
-            Action::Insert { conflict, .. } => {
-                if self.stage == Stage::Gathered {
+            Action::Insert { values, conflict } => {
+                if self.pending.start == self.ready_until {
+                    self.ready_until = match self.undrawn.is_empty() {
+                        true => self.pending.end,
+                        false => Box::pin(self.draw_until_wait(values, run, host)).await?,
+                    };
                     self.lock_ahead(run, host).await?;
                 }
                 let made = &mut self.ahead[self.pending.start * self.row.len()..][..self.row.len()];
                 self.row.swap_with_slice(made);
                 self.pending.start += 1;
-                self.insert(conflict.as_ref(), run, host).await?
+                let is_written = self.insert(conflict.as_ref(), run, host).await?;
+                let may_draw_next = !self.modify.may_read_ahead
+                    || !self.pending.is_empty() && self.pending.start == self.ready_until;
+                if self.modify.draws_in_turn && may_draw_next {
+                    // It may only have assumed that the key is free.
+                    host.transaction().observe(Source::Rows).await?;
+                }
+                is_written
             }
             Action::Update(assignments) => self.update(&[], assignments, run, host).await?,
             Action::Delete => self.delete(run, host).await?,
@@ -188,7 +214,7 @@ impl<'p> Writing<'p> {
             return Stage::Writing;
         }
         self.ahead.clear();
-        self.pending = 0..0;
+        (self.pending, self.ready_until) = (0..0, 0);
         Stage::Reading
     }
 
@@ -219,7 +245,12 @@ impl<'p> Writing<'p> {
                 Scale::Piece { has_whole_rows: true } => {
                     self.row.swap_with_slice(&mut run.slots[self.modify.of.columns()])
                 }
-                _ => run.evaluate_each(host, values, &mut self.row)?,
+                _ if self.undrawn.is_empty() => run.evaluate_each(host, values, &mut self.row)?,
+                _ => {
+                    for at in (0..values.len()).filter(|at| !self.undrawn.contains(at)) {
+                        run.evaluate_each(host, [&values[at]], &mut self.row[at..])?;
+                    }
+                }
             }
             self.input.consume();
             self.memory.add_values(&self.row)?;
@@ -232,6 +263,33 @@ impl<'p> Writing<'p> {
         }
         self.memory.release();
         Ok(())
+    }
+
+    /// Completes the pending rows up to the first that may have to wait, and that one. Returns where they end.
+    async fn draw_until_wait(
+        &mut self,
+        values: &'p [Expr],
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<usize> {
+        let (width, mut end) = (self.row.len(), self.pending.start + 1);
+        if self.single_turns > 0 {
+            self.single_turns -= 1;
+        } else if end < self.pending.end && self.modify.policies.is_empty() {
+            run.prepare_to_wait().await?;
+            let rows = self.ahead.chunks(width).skip(self.pending.start);
+            let free = self.writer.lock_rows_while_free(host, rows, &self.undrawn).await?;
+            end = self.pending.end.min(end + free);
+            if end < self.pending.end {
+                self.single_turns = SINGLE_TURNS_AFTER_COLLISION.saturating_sub(free);
+            }
+        }
+        for row in self.pending.start..end {
+            for &column in &self.undrawn {
+                self.ahead[row * width + column] = run.evaluate(host, &values[column]).await?;
+            }
+        }
+        Ok(end)
     }
 
     /// Whether each unique key of a new row has a value from a sequence, so that none is expected to be taken.
@@ -250,24 +308,25 @@ impl<'p> Writing<'p> {
 
     async fn lock_ahead(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
         run.prepare_to_wait().await?;
+        let ready = self.pending.start..self.ready_until;
         let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
         // A wrong guess would read again, later, and might then insert something else.
         let may_read = run.program.reads_without_locking || run.program.calls_functions;
-        let is_worthwhile = match host.transaction().is_speculating() {
+        let is_worthwhile = match host.transaction().may_assume() {
             true => {
                 run.view().has_snapshot()
                     && host.transaction().fixed_snapshot().is_none()
-                    && (may_read && !self.draws_all_keys() || self.pending.len() > MAX_ASSUMED_ROWS)
+                    && (may_read && !self.draws_all_keys() || ready.len() > MAX_ASSUMED_ROWS)
             }
-            false => self.pending.len() > 1,
+            false => ready.len() > 1,
         };
         let width = self.row.len();
-        let rows = self.pending.clone().map(|row| &self.ahead[row * width..][..width]);
+        let rows = ready.clone().map(|row| &self.ahead[row * width..][..width]);
         // A row that a policy will refuse must not wait for a hidden one's key.
         if is_plain && is_worthwhile && self.modify.policies.is_empty() {
             Box::pin(self.writer.lock_ahead(host, rows)).await?;
         } else if let Action::Insert { conflict: Some(conflict), .. } = &self.modify.action
-            && self.pending.len() > MOST_ROWS_LOCKED_SINGLY
+            && ready.len() > MOST_ROWS_LOCKED_SINGLY
             && self.modify.policies.is_empty()
         {
             // Among many keys one may well be taken. Checking the guess would then hold that row while it waits for a later key.
@@ -638,7 +697,7 @@ impl<'p> Operator<'p> for Writing<'p> {
             (Stage::Reading, Action::Insert { values, .. }) => {
                 self.gather(values, run, host)?;
                 if !self.pending.is_empty() {
-                    self.stage = Stage::Gathered;
+                    self.stage = Stage::Writing;
                 }
             }
             (Stage::Reading, _) if self.input.next(run, host)? => self.stage = Stage::Writing,
@@ -659,7 +718,7 @@ impl<'p> Operator<'p> for Writing<'p> {
         self.input.close();
         blank(&mut self.row);
         recycle(&mut self.ahead);
-        self.pending = 0..0;
+        (self.pending, self.ready_until, self.single_turns) = (0..0, 0, 0);
         if self.scale == Scale::Large {
             self.scale = Scale::Unknown;
         }

@@ -66,6 +66,8 @@ pub struct Modify {
     pub action: Action,
     /// Whether nothing can tell if an INSERT makes many rows before it writes the first.
     pub may_read_ahead: bool,
+    /// An INSERT's row may have to wait for a key, and the later rows must draw from sequences only after that.
+    pub draws_in_turn: bool,
     pub policies: NewRowPolicies,
     pub aftermath: Option<Aftermath>,
 }

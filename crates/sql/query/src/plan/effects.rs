@@ -32,6 +32,9 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
         Kind::Modify(modify) => {
             modify.may_read_ahead =
                 !calls_functions && only_draws(modify, &node.inputs[0], in_program, writes == 1);
+            if modify.may_read_ahead && in_program > 0 {
+                super::draws::keep_draws_behind_waits(modify, &mut node.inputs[0], in_program);
+            }
         }
         _ => {}
     });
@@ -89,7 +92,7 @@ fn reads_settings(tree: &Node) -> bool {
 }
 
 /// Those of a subquery are counted where its own tree is.
-fn effects_in(expr: &Expr) -> usize {
+pub(super) fn effects_in(expr: &Expr) -> usize {
     let mut count = 0;
     expr.for_each(&mut |part| {
         count += usize::from(match part {

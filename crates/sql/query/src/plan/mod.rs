@@ -7,6 +7,7 @@
 mod access;
 mod ahead;
 mod assumptions;
+mod draws;
 mod early_checks;
 mod effects;
 mod effort;

@@ -39,6 +39,39 @@ impl TableWriter {
         lock_while_free(host.transaction(), keys).await
     }
 
+    /// For new rows whose `undrawn` columns are still to be filled. Locks their other keys while those are free,
+    /// and returns how many of the first rows are thus sure not to wait.
+    pub(crate) async fn lock_rows_while_free<'r>(
+        &mut self,
+        host: &mut dyn Host,
+        rows: impl Iterator<Item = &'r [Value]>,
+        undrawn: &[usize],
+    ) -> Result<usize> {
+        let layout = self.named.clone();
+        let table = &layout.table;
+        let is_wanted = |index: Option<usize>| {
+            let columns = index.map_or(table.key_columns(), |at| &table.indexes[at].reads);
+            columns.iter().all(|&column| !undrawn.contains(&column.into()))
+        };
+        let unique = layout.indexes.iter().zip(&table.indexes).filter(|it| it.1.unique);
+        let mut inputs = unique.flat_map(|(shape, _)| shape.parts.iter().chain(&shape.predicate));
+        let are_keys_known = !self.is_routing()
+            && layout.generated.is_empty()
+            && table.exclusions.is_empty()
+            && inputs.all(|it| it.is_plain());
+        let (mut keys, mut ends) = (Vec::new(), Vec::new());
+        for row in rows.take_while(|_| are_keys_known) {
+            keys.extend(self.unique_keys(host, [row], is_wanted).await?);
+            ends.push(keys.len());
+        }
+        let transaction = host.transaction();
+        // One that it has touched may be taken, and lead to a wait for that row.
+        keys.truncate(keys.iter().take_while(|key| !transaction.has_touched_key(key)).count());
+        lock_while_free(transaction, keys.clone()).await?;
+        let free = keys.iter().take_while(|key| transaction.has_found_free(key)).count();
+        Ok(ends.partition_point(|&end| end <= free))
+    }
+
     /// For an upsert by a unique index: the row that had the key a moment ago. Only that row's lock can tell
     /// whether it still has. The entry is not locked, which would take a second request to undo.
     pub(crate) async fn likely_conflict(

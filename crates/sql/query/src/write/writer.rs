@@ -156,7 +156,7 @@ impl TableWriter {
     }
 
     /// Those that are known before the rows are inserted. `is_wanted` gets the index's position, or `None` for the primary key.
-    async fn unique_keys<'r>(
+    pub(super) async fn unique_keys<'r>(
         &mut self,
         host: &mut dyn Host,
         rows: impl IntoIterator<Item = &'r [Value]>,

@@ -84,10 +84,20 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
     });
     is_alone
         && has_known_shape(write, modify)
-        && (modify.may_read_ahead || !has_effects)
+        && (modify.may_read_ahead && !modify.draws_in_turn || !has_effects)
         && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
         && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
+        && !may_postpone_checks(modify, host)
         && suits_tables(modify)
+}
+
+/// Only the leader knows of the deferred checks that a row's next version would take along.
+fn may_postpone_checks(modify: &Modify, host: &dyn Host) -> bool {
+    let session = host.catalog_session();
+    let mut keys = modify.layouts().flat_map(|it| &it.table.foreign_keys);
+    session.has_firings()
+        && !matches!(modify.action, Action::Insert { conflict: None, .. })
+        && keys.any(|key| session.defers(key.id, key.deferrability()))
 }
 
 pub fn suits_tables(modify: &Modify) -> bool {
