@@ -173,7 +173,11 @@ struct Kept {
 impl CatalogCache {
     /// For a plan, which can do without them. Its statement may need none of the pages that the sample waits for.
     pub async fn statistics(&self, table: &Table) -> Option<Arc<Statistics>> {
-        tokio::time::timeout(PLAN_PATIENCE, self.required_statistics(table)).await.ok()?.ok()
+        let mut sampling = std::pin::pin!(self.required_statistics(table));
+        match futures_util::FutureExt::now_or_never(sampling.as_mut()) {
+            Some(at_hand) => at_hand.ok(),
+            None => tokio::time::timeout(PLAN_PATIENCE, sampling).await.ok()?.ok(),
+        }
     }
 
     /// A table's statistics. They stay the same `Arc` while the
