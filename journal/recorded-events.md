@@ -28,7 +28,7 @@ An increment's event can't spill, since its row is known only at the commit. Loc
 So the stream has each such event between two stretches of the spilled ones.
 
 **What is left of the guessing.** An upgrade leaves commits without events: the last tenth of a second before the stop, and prepared transactions. To drop them would be a loss, and to end the slots would
-break the way back. So `capture/unrecorded/` keeps the old derivation for just those, and can go when formats 10 and 11 do. Their test found that a table's new field had already made their notes unreadable.
+break the way back. So `capture/unrecorded/` keeps the old derivation for just those, and can go when formats 10 and 11 do. `cluster/feed/upgrade.rs` tests it on stores of `69d893fa`.
 
 **The cost.**
 - With no slot: one shared table lock for each writing transaction, which takes no message, and one read for each thread and schema version.
