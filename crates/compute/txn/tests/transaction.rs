@@ -442,3 +442,22 @@ mod late_checks {
         }
     }
 }
+
+/// Each lock keeps a leaf in a cache, however little the transaction itself keeps of the row.
+#[test]
+fn a_purge_of_a_few_wide_rows_spills() {
+    let (engine, wide) = (MemoryEngine::new(), Row::from_iter([Field::Bytes(&[0; 64 << 10])]));
+    let loader = begin(&engine);
+    (0..100).for_each(|number| loader.put(&key(number), wide.clone()).unwrap());
+    now(loader.commit()).unwrap();
+
+    let purge = begin(&engine);
+    purge.set_memory(256 << 10);
+    for number in 0..100 {
+        now(purge.lock_ahead(&[key(number)], LockMode::Delete)).unwrap();
+        purge.delete(&key(number)).unwrap();
+        assert!((0..100).filter_map(|it| purge.lock_held(&key(it))).count() < 20);
+    }
+    now(purge.commit()).unwrap();
+    assert_eq!(committed(&engine), []);
+}

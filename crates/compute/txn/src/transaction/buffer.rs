@@ -20,6 +20,9 @@ const UNINDEXED_SLOTS: usize = 12;
 /// Any more increments are logged as the rows that they came to.
 const MOST_RESOLVED: usize = 32;
 
+/// A row of this size has a leaf more or less to itself.
+const WIDE_ROW_BYTES: usize = 8 << 10;
+
 /// Bounds memory also for a transaction that locks many rows and writes none.
 const MAX_FOOTPRINT_BYTES: usize = 6 * MAX_TRANSACTION_BYTES;
 
@@ -40,6 +43,8 @@ pub(super) struct Buffer {
     written_bytes: usize,
     /// Of rows remembered with their locks.
     remembered_bytes: usize,
+    /// Of the wide rows that it has locked and then forgotten, since the last spill.
+    pinned_bytes: usize,
 }
 
 /// A slot that is to be spilled, with its marks.
@@ -344,6 +349,8 @@ impl Buffer {
     pub fn remember(&mut self, position: usize, committed: Option<LockedRow>) {
         if let Some(locked) = &committed {
             self.slots[position].had_row = locked.row.is_some();
+        } else if let bytes @ WIDE_ROW_BYTES.. = self.slots[position].remembered_bytes() {
+            self.pinned_bytes += bytes;
         }
         self.edit(position, |slot| slot.committed = committed);
     }
@@ -443,12 +450,19 @@ impl Buffer {
         overhead + self.written_bytes() + self.remembered_bytes
     }
 
+    /// What makes a spill due. A lock keeps its leaf in the owner's cache, and an intent does not.
+    #[inline]
+    pub fn burden(&self) -> usize {
+        self.footprint() + self.pinned_bytes
+    }
+
     /// Takes out the slots that can become intents, in key order, and drops those that stand for nothing. Also returns where
     /// each slot that stays has gone.
     pub fn evict(
         &mut self,
         kept: KeptLocks,
     ) -> (Vec<Evicted>, impl Fn(usize) -> Option<usize> + use<>) {
+        self.pinned_bytes = 0;
         let first = self.slots.iter().take_while(|slot| slot.stays_in_memory(kept)).count();
         // It has the first so many slots, and is completed below.
         match 4 * first < self.slots.len() {

@@ -101,20 +101,20 @@ impl Transaction {
     #[inline]
     pub(super) fn is_spill_due(&self) -> bool {
         let state = self.state();
-        state.buffer.footprint() >= state.allowance.due_at
+        state.buffer.burden() >= state.allowance.due_at
     }
 
     #[inline]
     pub(super) fn is_spill_urgent(&self) -> bool {
         let state = self.state();
-        state.buffer.footprint() >= state.allowance.urgent_at
+        state.buffer.burden() >= state.allowance.urgent_at
     }
 
     /// Makes room. This moves slots, so no caller may be holding a position.
     pub(super) async fn relieve(&self) -> Result<()> {
         if self.state().has_nothing_to_spill() {
             let State { buffer, allowance, .. } = &mut *self.state();
-            allowance.due_at = buffer.footprint() + BATCH_BYTES.min(allowance.memory_bytes);
+            allowance.due_at = buffer.burden() + BATCH_BYTES.min(allowance.memory_bytes);
             allowance.urgent_at = allowance.due_at;
             return Ok(());
         } else if self.state().spill.is_none() {
@@ -126,8 +126,7 @@ impl Transaction {
             self.send_batches()?;
         }
         let state = &mut *self.state();
-        let (kept, batch) =
-            (state.buffer.footprint(), BATCH_BYTES.min(state.allowance.memory_bytes));
+        let (kept, batch) = (state.buffer.burden(), BATCH_BYTES.min(state.allowance.memory_bytes));
         state.allowance.due_at = kept + batch;
         state.allowance.urgent_at = kept + BATCHES_UNTIL_URGENT * batch;
         Ok(())
@@ -137,7 +136,7 @@ impl Transaction {
         self.nudge_batches()?;
         let State { spill, buffer, allowance, .. } = &*self.state();
         Ok(spill.as_ref().is_some_and(|spill| spill.batches.len() >= BATCHES_IN_FLIGHT)
-            && buffer.footprint() < allowance.due_at + SLACK_BYTES)
+            && buffer.burden() < allowance.due_at + SLACK_BYTES)
     }
 
     async fn begin_spilling(&self) -> Result<()> {
