@@ -3,12 +3,13 @@
 //! That is any tree which had its name before the log began. The base shows it: it has the row that names the tree, and the
 //! log has no write to that row from before it was read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidepool_base::{Key, Timestamp, TreeId};
-use tidepool_catalog::trees_named_by;
+use tidepool_base::{Change, Key, Timestamp, TreeId};
+use tidepool_catalog::{garbage_entry, trees_named_by};
 use tidepool_server::Piece;
-use tidepool_txn::RowKey;
+use tidepool_txn::prepared::{Body, Heading};
+use tidepool_txn::{RowKey, noted_tree};
 
 use crate::Error;
 
@@ -33,6 +34,25 @@ impl Coverage {
             }
         }
         Ok(())
+    }
+
+    /// A prepared transaction's writes are in its record. So its new trees are still empty, unless it has spilled to them, or
+    /// a load has filled them, in which case the record takes them off the list of garbage. `catalog` is the whole base's.
+    pub fn excuse_empty_trees(&mut self, catalog: &BTreeMap<RowKey, Change>) {
+        let row = |at: &RowKey| match catalog.get(at)? {
+            Change::Put(row) => Some(&row[..]),
+            Change::Delete | Change::Edit(_) => None,
+        };
+        let notes = catalog.keys().filter(|at| at.tree == TreeId::SPILLS);
+        let spilled = BTreeSet::from_iter(notes.filter_map(|at| noted_tree(&at.key)));
+        for (at, trees) in self.old_trees.iter_mut().filter(|it| it.0.tree == TreeId::PREPARED) {
+            let pieces: Option<Vec<_>> =
+                row(at).and_then(|it| Heading::decode(it).piece_keys().iter().map(row).collect());
+            let Some(pieces) = pieces else { continue };
+            let writes = BTreeMap::from_iter(Body::decode(pieces.into_iter()).writes);
+            let is_loaded = |tree| matches!(writes.get(&garbage_entry(tree)), Some(Change::Delete));
+            trees.retain(|&tree| spilled.contains(&tree) || is_loaded(tree));
+        }
     }
 
     /// For each write of the log, once all pieces have been added.

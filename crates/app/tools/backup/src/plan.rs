@@ -158,6 +158,7 @@ impl Plan {
             progress.inc(1);
         }
         drop(files);
+        coverage.excuse_empty_trees(&catalog.by_key);
         plan.coverage = coverage;
         let mut outcomes = Outcomes::default();
         // Any that is not older than all pieces is in the log too.

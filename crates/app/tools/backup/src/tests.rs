@@ -2,7 +2,9 @@
 
 use jiff::SignedDuration;
 use tempfile::TempDir;
-use tidepool_base::{ClusterId, Incarnation, Key, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{
+    Change, ClusterId, Incarnation, Key, RowBatch, Timestamp, TransactionId, TreeId,
+};
 use tidepool_server::Piece;
 use tidepool_txn::prepared::{Body, Label, Pledge};
 
@@ -216,12 +218,23 @@ async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
         Piece { tree, start, next, snapshot: Timestamp(500), rows: RowBatch::default() }
     };
     let halves = [("", Some("m")), ("m", None)];
-    for (stored, is_whole) in [(0..0, false), (0..1, false), (1..2, false), (0..2, true)] {
+    let (loaded, replaced) = (Some(Change::Delete), Some(Change::Put(Default::default())));
+    for (listing, stored, is_whole) in [
+        (&loaded, 0..0, false),
+        (&loaded, 0..1, false),
+        (&loaded, 1..2, false),
+        (&loaded, 0..2, true),
+        // Earlier releases read no tree that a prepared transaction had only made.
+        (&None, 0..0, true),
+        (&replaced, 0..0, true),
+    ] {
+        let entry = tidepool_catalog::garbage_entry(LOADED);
+        let writes = Vec::from_iter(listing.clone().map(|change| (entry, change)));
         let prepared = TransactionId { node: Incarnation(1), number: 1 };
         let pledge = Pledge { prepared, holdings: Default::default() };
         let label = Label { new_trees: vec![LOADED], ..Label::default() };
         let mut pieces = vec![piece(TreeId::PREPARED, "", None)];
-        for (at, row) in (Body { pledge, writes: Vec::new() }).record(b"load", label, Vec::new()) {
+        for (at, row) in (Body { pledge, writes }).record(b"load", label, Vec::new()) {
             pieces[0].rows.push(&at.key, &row);
         }
         pieces.extend(halves[stored].iter().map(|&(start, next)| piece(LOADED, start, next)));
