@@ -32,10 +32,10 @@ pub(crate) enum State {
     /// The sum of the values, and of their squared distances from the mean (Youngs and Cramer).
     FloatSpread(Spread, f64, f64),
     /// The values, and their size in bytes.
-    Array(Vec<Value>, usize),
+    Array(#[serde(with = "crate::shared_types")] Vec<Value>, usize),
     Joined(Joined, Vec<u8>),
     /// The same as `Array`, for values that are arrays themselves.
-    Arrays(Vec<Value>, usize),
+    Arrays(#[serde(with = "crate::shared_types")] Vec<Value>, usize),
     Regression(Regression, Box<crate::regression::Sums>),
 }
 

@@ -11,6 +11,7 @@ const MAX_DIMENSIONS: usize = 6;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Array {
     /// With the last subscript changing fastest.
+    #[serde(with = "crate::shared_types")]
     pub elements: Vec<Value>,
     /// The first subscript of the first element.
     pub lower: i32,

@@ -13,6 +13,10 @@ thread_local! {
     static IS_STORED: Cell<bool> = const { Cell::new(false) };
 }
 
+pub(crate) fn is_stored() -> bool {
+    IS_STORED.get()
+}
+
 /// Holds the state to return to, also after a panic.
 struct Inside(bool);
 

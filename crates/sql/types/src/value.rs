@@ -69,6 +69,7 @@ pub struct ObjectName {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(with = "crate::shared_types::mention")]
     pub of: Arc<RecordType>,
     pub values: Vec<Value>,
 }

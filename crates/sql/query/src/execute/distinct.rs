@@ -7,11 +7,14 @@ use tidepool_types::{Result, Value};
 
 use super::budget::Reservation;
 use super::permutation::Order;
-use super::rows::{KeyTable, Rows};
+use super::rows::{KeyTable, Rows, weigh};
 use super::run::Run;
 use super::shelf::{Shelf, ShelfRow, partition_point};
 use super::sorter::Sorter;
 use super::wait::Step;
+
+/// A shelf's signposts take at most about this part of the statement's memory each time that the shelf triples.
+const SIGNPOSTS_DIVISOR: usize = 128;
 
 pub struct DistinctRows {
     table: KeyTable,
@@ -38,9 +41,11 @@ enum Source {
 
 struct SortedRows {
     rows: Shelf,
-    /// The first row of each block, and its number.
-    firsts: Rows,
+    /// The first rows of as many blocks as it can afford to keep in memory, and their numbers.
+    signposts: Rows,
     starts: Vec<usize>,
+    bytes: usize,
+    bytes_since_signpost: usize,
 }
 
 impl DistinctRows {
@@ -74,8 +79,9 @@ impl DistinctRows {
         let width = self.table.width();
         let mut rows = Shelf::new(width, self.memory.another());
         rows.overflow();
-        let (firsts, starts) = (Rows::new(width, self.memory.another()), Vec::new());
-        self.work = Some(Box::new(Work { source, made: SortedRows { rows, firsts, starts } }));
+        let (signposts, starts) = (Rows::new(width, self.memory.another()), Vec::new());
+        let made = SortedRows { rows, signposts, starts, bytes: 0, bytes_since_signpost: 0 };
+        self.work = Some(Box::new(Work { source, made }));
     }
 
     /// Does what the last insert has called for, if anything.
@@ -163,10 +169,16 @@ impl Work {
 
 impl SortedRows {
     fn push(&mut self, row: &[Value]) -> Result<()> {
-        if self.rows.is_at_new_block() {
+        let row_bytes = weigh(row);
+        let share_bytes = self.signposts.memory.budget().limit_bytes().div_ceil(SIGNPOSTS_DIVISOR);
+        let spacing = 1 + self.bytes / share_bytes.max(1);
+        if self.rows.is_at_new_block() && self.bytes_since_signpost / spacing >= row_bytes {
             self.starts.push(self.rows.len());
-            self.firsts.push(row.iter().cloned())?;
+            self.signposts.push(row.iter().cloned())?;
+            self.bytes_since_signpost = 0;
         }
+        self.bytes += row_bytes;
+        self.bytes_since_signpost += row_bytes;
         self.rows.push(row.iter().cloned())
     }
 
@@ -175,11 +187,13 @@ impl SortedRows {
     }
 
     fn has(&self, row: &[Value]) -> Step {
-        let SortedRows { rows, firsts, starts } = self;
-        let next = partition_point(0..starts.len(), |block| Ok(firsts.row(block) <= row))?;
-        let Some(block) = next.checked_sub(1) else { return Ok(false) };
-        let block = starts[block]..starts.get(next).copied().unwrap_or(rows.len());
-        let after = partition_point(block, |number| Ok(*rows.row(number)? <= *row))?;
-        Ok(*rows.row(after - 1)? == *row)
+        let SortedRows { rows, signposts, starts, .. } = self;
+        let next = partition_point(0..starts.len(), |number| Ok(signposts.row(number) <= row))?;
+        let start = next.checked_sub(1).map_or(0, |last| starts[last]);
+        let stretch = start..starts.get(next).copied().unwrap_or(rows.len());
+        rows.pinned(|| {
+            let after = partition_point(stretch, |number| Ok(*rows.row(number)? <= *row))?;
+            Ok(after > 0 && *rows.row(after - 1)? == *row)
+        })
     }
 }

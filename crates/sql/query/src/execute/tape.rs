@@ -2,7 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidepool_types::{Result, SqlError, Value};
+use tidepool_types::{Result, Sharing, SqlError, Value};
 
 use super::budget::{Budget, Extent, Reservation};
 use super::operator::{Cursor, Operator};
@@ -28,11 +28,15 @@ pub struct Tape {
 
 impl Budget {
     pub(super) fn write_block(&self, values: &[Value]) -> Result<Extent> {
-        self.append(|bytes| postcard::to_extend(values, bytes).map_err(SqlError::internal))
+        self.append(|bytes| {
+            postcard::to_extend(&Sharing(values), bytes).map_err(SqlError::internal)
+        })
     }
 
     pub(super) fn read_block(&self, extent: Extent) -> Step<Vec<Value>> {
-        Ok(postcard::from_bytes(&self.try_read(extent)?).map_err(SqlError::internal)?)
+        let Sharing(values) =
+            postcard::from_bytes(&self.try_read(extent)?).map_err(SqlError::internal)?;
+        Ok(values)
     }
 }
 
