@@ -41,7 +41,7 @@ pub use bind::{
 pub use bind::{Reach, RelationUse};
 pub use deparse::{deparse, deparse_expression};
 pub use execute::{
-    Budget, Execution, Extent, IdleRuns, Inserter, WorkSpace, run_fragment, write_pieces,
+    Budget, Execution, Extent, IdleRuns, Inserter, Spool, WorkSpace, run_fragment, write_pieces,
 };
 pub use expression::{Expression, Purpose};
 pub use host::{

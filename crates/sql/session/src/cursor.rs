@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tidepool_query::ast::FetchDirection;
-use tidepool_query::{Command, Execution, Host};
+use tidepool_query::{Command, Execution, Host, Spool};
 use tidepool_types::{Result, SqlError, Value, bail, sql_error};
 
 use crate::rows::{Caller, Scroll, Sink, StoredRows};
@@ -16,6 +16,8 @@ pub(crate) struct Cursor {
     pub columns: Option<Columns>,
     /// Until it has given its last row.
     running: Option<Box<Execution>>,
+    /// All rows of a statement that is no plain query, and so was run to its end at once.
+    returned: Option<Box<Spool>>,
     /// The rows that it keeps, which follow the first `skipped`. One that scrolls keeps all it has made.
     kept: StoredRows,
     skipped: u64,
@@ -39,16 +41,25 @@ impl Cursor {
         let index = (self.position - self.skipped) as usize;
         if self.scroll == Scroll::Yes {
             self.keep(session, index + 1).await?;
-        } else if let Some(execution) = &mut self.running {
+        }
+        let count = self.kept_count();
+        if let Some(execution) = self.running.as_mut().filter(|_| self.scroll != Scroll::Yes) {
             let row = execution.next(session).await?;
             self.position += 1;
             self.skipped += 1;
             self.is_on_row = row.is_some();
             return Ok(row);
         }
-        self.position += u64::from(index <= self.kept.rows.len());
-        self.is_on_row = index < self.kept.rows.len();
-        Ok(self.kept.rows.get(index).map(Vec::as_slice))
+        self.position += u64::from(index <= count);
+        self.is_on_row = index < count;
+        match &mut self.returned {
+            Some(returned) => Box::pin(returned.row(index)).await,
+            None => Ok(self.kept.rows.get(index).map(Vec::as_slice)),
+        }
+    }
+
+    fn kept_count(&self) -> usize {
+        self.returned.as_ref().map_or(self.kept.rows.len(), |returned| returned.count())
     }
 
     /// See [`Execution::fetch_first`].
@@ -69,7 +80,9 @@ impl Cursor {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.kept.bytes + self.running.as_ref().map_or(0, |execution| execution.size_bytes())
+        self.kept.bytes
+            + self.returned.as_ref().map_or(0, |returned| returned.held_bytes())
+            + self.running.as_ref().map_or(0, |execution| execution.size_bytes())
     }
 
     pub fn has_moved(&self) -> bool {
@@ -111,7 +124,7 @@ impl Cursor {
             (FetchDirection::FetchAbsolute, ..0) => {
                 self.expect_scroll()?;
                 self.store(session).await?;
-                (self.kept.rows.len() as i64 + 1 + count, 1, true)
+                (self.kept_count() as i64 + 1 + count, 1, true)
             }
             (FetchDirection::FetchAbsolute, _) => (count, 1, true),
             // Only showing the present row again needs a step back.
@@ -178,24 +191,26 @@ impl Session {
         arguments: &[Value],
         caller: Caller,
     ) -> Result<Cursor> {
-        let mut kept = StoredRows::default();
+        let mut returned = None;
         let (columns, running, outcome) = match prepared.runs_as_read() {
             Some(plan) => {
                 let execution = Execution::new(plan.clone(), arguments.to_vec()).read_in_part();
                 (prepared.columns.clone(), Some(Box::new(execution)), None)
             }
             None => {
-                let mut sink = Sink::Store(&mut kept);
+                let (spool, mut columns) = (returned.insert(Box::new(Spool::new(self))), None);
+                let mut sink = Sink::Spool(spool, &mut columns);
                 let outcome =
                     Box::pin(self.perform(prepared, arguments, &mut sink, caller)).await?;
-                (kept.columns.take(), None, Some(outcome))
+                (columns, None, Some(outcome))
             }
         };
         Ok(Cursor {
             prepared: prepared.clone(),
             columns,
             running,
-            kept,
+            returned,
+            kept: StoredRows::default(),
             skipped: 0,
             position: 0,
             is_on_row: false,

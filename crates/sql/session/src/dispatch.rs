@@ -112,6 +112,7 @@ impl Session {
                 self.client.describe_rows(columns, formats)
             }
             Sink::Store(stored) => stored.columns = Some(columns.clone()),
+            Sink::Spool(_, kept) => **kept = Some(columns.clone()),
             Sink::Client { .. } | Sink::Discard => {}
         }
     }
@@ -131,6 +132,7 @@ impl Session {
                 Ok(())
             }
             Sink::Store(stored) => stored.push(row, self.memory_limit_bytes()),
+            Sink::Spool(spool, _) => Box::pin(spool.push(row)).await,
             Sink::Discard => Ok(()),
         }
     }

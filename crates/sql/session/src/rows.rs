@@ -1,5 +1,6 @@
 //! Who runs a statement, where its rows go, and how a cursor may move over them.
 
+use tidepool_query::Spool;
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use crate::client::{Columns, Formats};
@@ -12,6 +13,7 @@ pub(crate) enum Sink<'a> {
         describes: bool,
     },
     Store(&'a mut StoredRows),
+    Spool(&'a mut Spool, &'a mut Option<Columns>),
     Discard,
 }
 

@@ -50,6 +50,7 @@ mod importing;
 mod interleavings;
 mod isolation;
 mod kept_locks;
+mod large_statements;
 mod last_release;
 mod late_leases;
 mod leftovers;

@@ -12,7 +12,7 @@ use tidepool_base::{Key, Row, TreeId};
 use tidepool_catalog::{
     Catalog, FeedEvent, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
 };
-use tidepool_query::TableLayout;
+use tidepool_query::{Spool, TableLayout};
 use tidepool_txn::{EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -41,8 +41,9 @@ pub struct Loader {
     /// The most that `runs` may hold while the load is not private.
     ordinary_bytes: usize,
     may_go_private: bool,
-    /// A part's parents may lie in a later part.
-    checks_parents_last: bool,
+    /// The rows whose parents are checked at the end, with only the columns of their foreign keys.
+    /// A private load of an empty table needs none, since it can read them from there.
+    unchecked: Option<Box<Spool>>,
     private: Option<Filler>,
     /// A private load may leave the indexes to its end, and then sort each one's entries all together.
     indexes_later: bool,
@@ -90,12 +91,14 @@ impl Loader {
             catalog: ddl.catalog(),
             _in_use: (!may_go_private)
                 .then(|| ddl.session.start_using(&[table.id.table_lock()].into())),
+            // A part's parents may lie in a later part.
+            unchecked: (!may_go_private && layout.refers_to_itself())
+                .then(|| Box::new(Spool::new(ddl.host))),
             table,
             layout,
             rows: 0,
             ordinary_bytes,
             may_go_private,
-            checks_parents_last: false,
             private: None,
             indexes_later: false,
         }
@@ -111,8 +114,9 @@ impl Loader {
         &self.layout
     }
 
-    pub fn is_private(&self) -> bool {
-        self.private.is_some()
+    /// Whether it is private, and need not see the rows for their foreign keys.
+    pub fn admits_workers(&self) -> bool {
+        self.private.is_some() && self.unchecked.is_none()
     }
 
     /// If so, every row must be pushed, which records its event.
@@ -149,6 +153,9 @@ impl Loader {
         if let Some(followed) = ddl.session.followed(&ddl.transaction, &self.table).await? {
             followed.record(&ddl.transaction, &self.table, None, Some(values))?;
         }
+        if let Some(unchecked) = &mut self.unchecked {
+            Box::pin(unchecked.push(&references_in(&self.table, values))).await?;
+        }
         self.rows += 1;
         let entries = self.rows * self.runs.0.len() as u64;
         match &mut self.private {
@@ -175,24 +182,19 @@ impl Loader {
         let closed =
             if is_closed { ddl.table(self.table.id) } else { ddl.close_table(self.table.id).await };
         let old = match closed {
-            // Another load, or DDL, is waiting for this one to leave the table. A part's parents
-            // must not lie in a later part.
-            Err(error)
-                if error.engine == Some(EngineError::Deadlock)
-                    && !self.layout.refers_to_itself() =>
-            {
-                (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
-                return self.write_with_locks(ddl).await;
+            // Another load, or DDL, is waiting for this one to leave the table.
+            Err(error) if error.engine == Some(EngineError::Deadlock) => {
+                return self.stay_ordinary(ddl).await;
             }
             closed => closed?,
         };
         // An index may be on its way in or out, which does not wait for this load.
         if !self.fits(ddl, &old) {
-            if self.layout.refers_to_itself() {
-                return Err(altered_concurrently(&old));
-            }
-            (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
-            return self.write_with_locks(ddl).await;
+            return self.stay_ordinary(ddl).await;
+        }
+        // An old row may lack its parent, as a replica's may, and that is no fault of this load.
+        if !checked_keys(ddl, &old).is_empty() && ddl.rows_of(&old).next().await?.is_some() {
+            self.put_checks_off(ddl).await?;
         }
         let mut filler = Filler::new(Table::clone(&old), Activity::Inserting);
         if !can_go_on_filling(ddl, &old) {
@@ -225,8 +227,24 @@ impl Loader {
     /// Neither a cursor nor a subscriber's first copy could tell a private tree's new rows from its old ones.
     async fn stay_ordinary(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
         (self.may_go_private, self.ordinary_bytes) = (false, BYTES_PER_PART);
-        self.checks_parents_last = self.layout.refers_to_itself();
+        if self.layout.refers_to_itself() {
+            self.put_checks_off(ddl).await?;
+        }
         self.write_with_locks(ddl).await
+    }
+
+    /// From the first row on. None may have been written yet.
+    async fn put_checks_off(&mut self, ddl: &Ddl<'_>) -> Result<()> {
+        let (unchecked, mut values) =
+            (self.unchecked.insert(Box::new(Spool::new(ddl.host))), Vec::new());
+        self.runs.0[0].close();
+        for (_, row) in self.runs.0[0].sorted() {
+            ddl.transaction.breathe().await?;
+            values.clear();
+            self.table.decode_row(row, &mut values)?;
+            unchecked.push(&references_in(&self.table, &values)).await?;
+        }
+        Ok(())
     }
 
     /// Whether the entries that were made are still right for the table as it is now.
@@ -244,8 +262,8 @@ impl Loader {
 
     /// `may_commit` says that the load is all that its transaction will do.
     pub async fn finish(mut self, ddl: &mut Ddl<'_>, may_commit: bool) -> Result<Loaded> {
-        let rows = self.rows;
-        if self.private.is_some() || self.checks_parents_last {
+        let (rows, is_private) = (self.rows, self.private.is_some());
+        if is_private || self.unchecked.is_some() {
             match self.private.take() {
                 Some(mut filler) if self.indexes_later => {
                     filler.flush(ddl, &mut self.runs).await?;
@@ -257,8 +275,8 @@ impl Loader {
                 None => self.write_with_locks(ddl).await?,
             }
             let table = ddl.table(self.table.id)?;
-            for key in checked_keys(ddl, &table) {
-                check_parents(ddl, &table, key).await?;
+            for key in checked_keys(ddl, &self.table) {
+                check_parents(ddl, &table, key, self.unchecked.as_deref_mut(), is_private).await?;
             }
             return Ok(Loaded { rows, has_committed: false });
         }
@@ -361,7 +379,7 @@ impl Loader {
         for (tree, run) in table.trees().zip(&runs.0) {
             insert_run(ddl, &table, tree, run).await?;
         }
-        if self.checks_parents_last {
+        if self.unchecked.is_some() {
             return Ok(());
         }
         lock_parents(ddl, &table, &runs.0[0]).await
@@ -427,18 +445,32 @@ async fn insert_run(ddl: &Ddl<'_>, table: &Table, tree: TreeId, run: &Run) -> Re
     }
 }
 
-/// For all rows of a table that the load has closed. Keeping writers out of the parent stands in for a
-/// lock on each of its rows. But it must not wait for them, since they may be waiting for the table.
-async fn check_parents(ddl: &Ddl<'_>, table: &Table, key: &ForeignKey) -> Result<()> {
+/// The row up to the last column of any foreign key, with NULL in those of none.
+fn references_in(table: &Table, row: &[Value]) -> Vec<Value> {
+    let columns = || table.foreign_keys.iter().flat_map(|key| &key.columns).map(|&it| it.into());
+    let mut references = vec![Value::Null; columns().max().map_or(0, |last: usize| last + 1)];
+    columns().for_each(|at| references[at] = row[at].clone());
+    references
+}
+
+/// For the `unchecked` rows, or else all of the table. In a private load, keeping writers out of the parent stands in
+/// for a lock on each of its rows. But it must not wait for them, since they may be waiting for the table.
+async fn check_parents(
+    ddl: &Ddl<'_>,
+    table: &Table,
+    key: &ForeignKey,
+    unchecked: Option<&mut Spool>,
+    is_private: bool,
+) -> Result<()> {
     ddl.rely_on(&[key.parent]).await?;
     let parent = ddl.table(key.parent)?;
     let is_closed = key.parent == table.id && ddl.session.has_to_itself(&ddl.transaction, table.id)
-        || ddl.session.try_close_to_writers(&ddl.transaction, &parent).await?;
-    let (parents, rows) = (Parents::new(table, key, parent), ddl.rows_of(table));
-    if is_closed {
-        parents.read_all(ddl, rows, None).await
-    } else {
-        parents.lock_all(ddl, rows).await
+        || is_private && ddl.session.try_close_to_writers(&ddl.transaction, &parent).await?;
+    let parents = Parents::new(table, key, parent);
+    match unchecked {
+        Some(rows) => parents.check_spooled(ddl, rows, is_closed).await,
+        None if is_closed => parents.read_all(ddl, ddl.rows_of(table), None).await,
+        None => parents.lock_all(ddl, ddl.rows_of(table)).await,
     }
 }
 

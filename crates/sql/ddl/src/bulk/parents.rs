@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidepool_base::TreeId;
 use tidepool_catalog::{ForeignKey, Privileges, Table};
-use tidepool_query::{Execution, Plan};
+use tidepool_query::{Execution, Plan, Spool};
 use tidepool_txn::{RowKey, View};
 use tidepool_types::{Result, SqlError, Value, quote_identifier};
 
@@ -62,6 +62,23 @@ impl Parents {
             }
         }
         self.lock(ddl).await
+    }
+
+    /// Checks the parents of all `rows`, and locks them unless their table `is_closed` to writers.
+    pub async fn check_spooled(
+        mut self,
+        ddl: &Ddl<'_>,
+        rows: &mut Spool,
+        is_closed: bool,
+    ) -> Result<()> {
+        for number in 0..rows.count() {
+            ddl.transaction.breathe().await?;
+            self.note(rows.row(number).await?.expect("it was counted"))?;
+            if self.is_full() || number + 1 == rows.count() {
+                if is_closed { self.read(ddl, None).await? } else { self.lock(ddl).await? }
+            }
+        }
+        Ok(())
     }
 
     /// Fails if any of `rows` has its parent in one of `trees`, which are about to leave the table. A

@@ -349,7 +349,9 @@ impl CopyIn {
     /// Stores a record, or has a worker do so.
     async fn take_in(&mut self, ddl: &mut Ddl<'_>, record: &[u8]) -> Result<()> {
         let is_followed = match &self.destination {
-            Destination::Loader(loader) if loader.is_private() => loader.is_followed(ddl).await?,
+            Destination::Loader(loader) if loader.admits_workers() => {
+                loader.is_followed(ddl).await?
+            }
             _ => false,
         };
         if is_followed || record.len() > LONGEST_RECORD_BYTES {
@@ -361,7 +363,7 @@ impl CopyIn {
             }
             if let (Destination::Loader(loader), None, 1..) =
                 (&mut self.destination, &self.chunks, self.teams_left)
-                && loader.is_private()
+                && loader.admits_workers()
                 && !is_followed
             {
                 let trees = Box::pin(loader.trees_for_workers(ddl)).await?;

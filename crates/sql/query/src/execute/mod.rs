@@ -48,6 +48,7 @@ mod simple;
 mod sort;
 mod sorter;
 mod sources;
+mod spool;
 mod statistics;
 mod subquery;
 mod tape;
@@ -76,6 +77,7 @@ pub(crate) use self::lock_one::{Location, locate};
 pub use self::parallel::run_fragment;
 pub(crate) use self::rows::KeyTable;
 use self::rows::weigh;
+pub use self::spool::Spool;
 use crate::{Host, Plan};
 
 /// One run of a [`Plan`].
