@@ -208,5 +208,6 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Taking a standby across a gap in the log](crossing-gaps.md)
 - [Doubts that are not settled](doubts.md)
 - [No premise after a wait](no-premise-after-a-wait.md)
+- [A shortcut says what it does](duties-of-writes.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)

@@ -58,4 +58,4 @@ pub use pushdown::SqlPushdown;
 pub use reading::Reading;
 pub use statement::{Command, OutputColumn, Plan};
 pub use tidepool_catalog::Event;
-pub use write::{Recomputer, TableLayout, TableWriter, work_off_deferred};
+pub use write::{Duty, Recomputer, TableLayout, TableWriter, work_off_deferred};

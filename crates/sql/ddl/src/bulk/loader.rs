@@ -12,7 +12,7 @@ use tidepool_base::{Key, Row, TreeId};
 use tidepool_catalog::{
     Catalog, FeedEvent, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
 };
-use tidepool_query::{Spool, TableLayout};
+use tidepool_query::{Duty, Event, Spool, TableLayout};
 use tidepool_txn::{EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
@@ -60,13 +60,19 @@ pub struct Loaded {
 impl Loader {
     /// Whether nothing needs to see the table's new rows one by one, or be put off.
     pub fn suits(layout: &TableLayout) -> bool {
-        let table = layout.table();
-        table.partitioning.is_none()
-            && !table.ignores_foreign_keys
-            && table.exclusions.is_empty()
-            && !table.triggers.iter().any(|trigger| trigger.may_fire() && trigger.on_insert)
-            && table.indexes.iter().all(|index| index.deferrable.is_none())
-            && table.foreign_keys.iter().all(|key| key.validated && !key.deferrable)
+        let does = |duty| {
+            matches!(
+                duty,
+                Duty::Bounds { .. }
+                    | Duty::Checks
+                    | Duty::GeneratedColumns
+                    | Duty::Key { .. }
+                    | Duty::Parents { is_plain: true, .. }
+                    | Duty::FeedEvents
+                    | Duty::OwnSession
+            )
+        };
+        layout.is_served_by(&[Event::Insert], &[], does)
             && !layout.minds_earlier_rows()
             && !(layout.calls_functions() && layout.refers_to_itself())
     }

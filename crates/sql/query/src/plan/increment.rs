@@ -17,6 +17,7 @@ use tidepool_types::{Comparison, Context, SqlState, Type, Value};
 use crate::evaluate::Inputs;
 use crate::expr::{Arithmetic, Expr, Operation, Slot};
 use crate::node::{Lock, Modify, TableSlots};
+use crate::{Duty, Event};
 
 /// A leaf doesn't count an edit towards its size until it is pruned.
 const MAX_SET_BYTES: usize = 256;
@@ -56,6 +57,29 @@ enum Condition {
 }
 
 impl IncrementPlan {
+    /// What an increment does when it stands in for the UPDATE. Its guards are the checks.
+    pub fn does(duty: Duty) -> bool {
+        matches!(
+            duty,
+            Duty::Checks
+                | Duty::FeedEvents
+                | Duty::OwnSession
+                | Duty::Routing { changes: false }
+                | Duty::Bounds { changes: false }
+                | Duty::Key { changes: false }
+                | Duty::DeferrableKey { changes: false }
+                | Duty::Exclusion { changes: false }
+                | Duty::Parents { changes: false, .. }
+                | Duty::Children { changes: false }
+        )
+    }
+
+    /// As a lock's forecast it leaves the writing to the operators, so it need only be right about the new row.
+    fn foresees(duty: Duty) -> bool {
+        Self::does(duty)
+            || matches!(duty, Duty::Trigger { is_before: false, .. } | Duty::ReplicaIdentity)
+    }
+
     pub fn find(
         modify: &Modify,
         assignments: &[(u16, Expr)],
@@ -64,18 +88,8 @@ impl IncrementPlan {
         let (of, table, only) = (&modify.of, &modify.of.table, lock.only_row.as_ref()?);
         let is_changed =
             |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
-        // The catalog's list of an index's columns lacks those that it reads as a whole row.
-        let shapes = modify.layout.indexes.iter();
-        let mut indexed = shapes.flat_map(|shape| shape.parts.iter().chain(&shape.predicate));
-        let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
-        if table.key_columns().iter().chain(referring).any(is_changed)
-            || indexed.any(|expr| expr.reads(|slot| is_changed(&(slot.0 as u16))))
-            || !modify.layout.generated.is_empty()
-            || !modify.policies.is_empty()
-            || modify.layout.partitions.as_ref().is_some_and(|partitions| {
-                assignments.iter().any(|assignment| partitions.depend_on(assignment.0))
-            })
-            || table.triggers.iter().any(|it| it.may_fire() && it.on_update && it.before)
+        if !modify.policies.is_empty()
+            || !modify.layout.is_served_by(&[Event::Update], &modify.assigned(), Self::foresees)
         {
             return None;
         }

@@ -16,7 +16,7 @@ use crate::node::{
     Action, JoinKind, JoinMethod, Kind, Lock, LockTarget, Modify, Node, OnlyRow, PartitionScan,
     Program,
 };
-use crate::{Event, Host, TableLayout, TableWriter};
+use crate::{Duty, Event, Host, TableLayout, TableWriter};
 
 /// A whole statement that writes one row and returns nothing.
 #[derive(Debug)]
@@ -53,7 +53,6 @@ impl Shortcut {
 
     fn of(root: &Node, is_alone: bool) -> Option<Shortcut> {
         let (Kind::Modify(modify), [input]) = (&root.kind, &root.inputs[..]) else { return None };
-        let triggers = || modify.of.table.triggers.iter().filter(|trigger| trigger.may_fire());
         if !modify.policies.is_empty()
             || modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty())
         {
@@ -61,13 +60,17 @@ impl Shortcut {
         }
         match (&modify.action, &input.kind) {
             (Action::Insert { values, conflict: None }, Kind::Unit)
-                if !triggers().any(|trigger| trigger.on_insert)
+                if modify.layout.is_served_by(&[Event::Insert], &[], lone_insert_does)
                     && !values.iter().any(Expr::has_subquery) =>
             {
                 Some(Shortcut::Insert { layout: modify.layout.clone(), values: values.clone() })
             }
-            (Action::Update(_), Kind::Lock(lock)) if !triggers().any(|it| it.on_update) => {
+            (Action::Update(_), Kind::Lock(lock)) => {
                 if let Kind::Partitions(scan) = &input.inputs[0].kind {
+                    // Only a statement's triggers are not the duty of each partition too.
+                    if modify.of.table.triggers.iter().any(|it| it.may_fire() && it.on_update) {
+                        return None;
+                    }
                     let increment = |(id, arm): (&ObjectId, &Node)| {
                         Some((*id, Shortcut::of_partition(modify, lock, arm)?))
                     };
@@ -84,8 +87,10 @@ impl Shortcut {
                         increments,
                     });
                 }
-                // The operators will refuse it, if there is a row.
-                modify.layout.check_replica_identity(Event::Update).ok()?;
+                let assigned = modify.assigned();
+                if !modify.layout.is_served_by(&[Event::Update], &assigned, IncrementPlan::does) {
+                    return None;
+                }
                 let (row, plan) =
                     (lock.only_row.clone().filter(|it| it.is_alone)?, lock.forecast.clone()?);
                 let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
@@ -184,6 +189,23 @@ impl Shortcut {
             }
         }
     }
+}
+
+/// It has a [`TableWriter`], but no statement for triggers to fire in.
+fn lone_insert_does(duty: Duty) -> bool {
+    matches!(
+        duty,
+        Duty::Routing { .. }
+            | Duty::Bounds { .. }
+            | Duty::Checks
+            | Duty::GeneratedColumns
+            | Duty::Key { .. }
+            | Duty::DeferrableKey { .. }
+            | Duty::Exclusion { .. }
+            | Duty::Parents { .. }
+            | Duty::FeedEvents
+            | Duty::OwnSession
+    )
 }
 
 /// For a statement whose subqueries read no table: if all that it reads is one row by a unique key, then

@@ -4,6 +4,7 @@ mod agenda;
 mod checks;
 mod collisions;
 mod confinement;
+mod duties;
 mod exclusion;
 mod foreign_keys;
 mod layout;
@@ -16,6 +17,7 @@ mod writer;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use confinement::evaluate_for;
+pub use duties::Duty;
 pub use layout::TableLayout;
 pub(crate) use layout::{DomainCheck, IndexShape};
 pub use recomputer::Recomputer;

@@ -81,8 +81,11 @@ impl Queued {
 impl TableLayout {
     /// Whether any trigger, of a row or of the statement, may fire for such a write.
     pub(crate) fn may_fire_for(&self, event: Event, assigned: &[u16]) -> bool {
-        let occasion = Occasion { event, old: None, new: None, assigned };
-        self.table.triggers.iter().any(|it| it.may_fire() && occasion.is_event_of(it, self))
+        self.table.triggers.iter().any(|it| it.may_fire() && self.is_event_of(it, event, assigned))
+    }
+
+    pub(super) fn is_event_of(&self, trigger: &Trigger, event: Event, assigned: &[u16]) -> bool {
+        Occasion { event, old: None, new: None, assigned }.is_event_of(trigger, self)
     }
 
     /// Fires the BEFORE triggers, each of which may change `new`. Returns whether to go on.

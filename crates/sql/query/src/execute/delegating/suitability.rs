@@ -9,7 +9,7 @@ use super::super::run::Run;
 use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
 use crate::node::{Action, Kind, Modify, Node, Program, Subquery, SubqueryForm};
 use crate::redo::Redo;
-use crate::{Host, TableLayout};
+use crate::{Duty, Host, TableLayout};
 
 /// All below a write and the lock of its rows.
 pub fn source_of(write: &Node) -> &Node {
@@ -150,11 +150,25 @@ fn suits_table(modify: &Modify, layout: &TableLayout) -> bool {
     let has_condition = matches!(&modify.action, Action::Insert { conflict: Some(it), .. }
         if it.update.as_ref().is_some_and(|it| !it.condition.is_empty()));
     suits_children
-        && layout.stores_rows_by_itself()
-        && !(table.is_temporary() || has_condition)
-        && !events.into_iter().any(|event| layout.may_fire_for(event, &assigned))
-        && table.exclusions.is_empty()
-        && table.indexes.iter().all(|it| it.deferrable.is_none())
+        && !has_condition
+        && layout.is_served_by(&Vec::from_iter(events), &assigned, is_done_in_pieces)
+}
+
+/// What can be done for some rows at a time, apart from the rest of their statement: by a worker, or by an `Inserter`.
+fn is_done_in_pieces(duty: Duty) -> bool {
+    matches!(
+        duty,
+        Duty::Routing { .. }
+            | Duty::Bounds { .. }
+            | Duty::Checks
+            | Duty::GeneratedColumns
+            | Duty::Key { .. }
+            | Duty::Parents { .. }
+            | Duty::Children { .. }
+            | Duty::Trigger { fires: false, .. }
+            | Duty::ReplicaIdentity
+            | Duty::FeedEvents
+    )
 }
 
 /// The write with its lock and their subqueries, over a source that has only its slots. `None` if they need the leader's session.
