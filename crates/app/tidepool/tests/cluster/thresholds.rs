@@ -84,7 +84,9 @@ fn a_write_that_waits_holds_no_later_row() {
         rows(payment, "BEGIN; SELECT FROM accounts WHERE id = 3000 FOR UPDATE");
         let found = thread::scope(|scope| {
             scope.spawn(|| rows(batch, statement));
-            eventually("the leader itself waits", || rows(watcher, WAITING) == ["1"]);
+            // Any request for a lock shows as a wait if it is slow, long before the workers have come to that row.
+            let blocked = format!("{WAITING} AND pg_blocking_pids(pid) <> '{{}}'");
+            eventually("the leader itself waits", || rows(watcher, &blocked) == ["1"]);
             rows(payment, &format!("{free}; ROLLBACK"))
         });
         assert_eq!(found, ["7000"], "{statement}");
