@@ -452,6 +452,9 @@ fn a_rollback_is_answered_only_when_its_locks_and_intents_hold_no_row() {
 
 #[test]
 fn a_rollback_or_a_cancelled_commit_is_answered_only_when_no_batch_holds_a_row() {
+    // A rollback sets a timer, which never fires here.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let _within = runtime.enter();
     for commits in [false, true] {
         let engine = bank();
         let writer = large(&engine);
