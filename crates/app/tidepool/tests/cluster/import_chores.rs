@@ -38,6 +38,7 @@ fn vacuum_full_is_told_from_a_rewrite_of_an_added_column() {
         let it = Move::new(&setup);
         drop(it.follow());
         it.source("VACUUM FULL with_default, with_text, bare");
+        it.source("CLUSTER with_default USING with_default_pkey");
         it.warnings(&["--follow", "--cut-over", "--dry-run"]);
         it.source(&format!("ALTER TABLE {table} ALTER fee TYPE int USING fee * 100"));
         assert_names(&fail(&mut it.import(CUT_OVER)), &["a column rewritten"]);

@@ -35,7 +35,7 @@ pub(crate) fn finish(
         let (key, rest) = line.split_once(',')?;
         Some((key, rest.split_once(',')?))
     }));
-    let mut lines = String::new();
+    let mut lines = String::from("\n");
     for row in source.query(COLUMNS, &[&tables])? {
         let [name, mut writer, key, witness] =
             ["name", "writer", "key", "witness"].map(|it| row.get::<_, &str>(it));
@@ -54,4 +54,8 @@ pub(crate) fn finish(
 
 pub(crate) fn are_alike(one: &[u8], other: &[u8]) -> bool {
     one.get(..SHA256_OUTPUT_LEN) == other.get(..SHA256_OUTPUT_LEN)
+}
+
+pub(crate) fn is_of_an_earlier_release(fingerprint: &[u8]) -> bool {
+    fingerprint.len() == SHA256_OUTPUT_LEN
 }

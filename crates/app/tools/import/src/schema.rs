@@ -48,6 +48,8 @@ pub(crate) struct Object {
     /// Whether it makes a table or an index a partition of another.
     pub is_attachment: bool,
     sql: String,
+    /// Without the mark that CLUSTER leaves on an index.
+    definition: String,
     stage: Stage,
     is_omitted: bool,
 }
@@ -94,11 +96,12 @@ impl Schema {
         crate::printable::check(anchor, &mut source.connect()?)?;
         objects.sort_by_key(|object| object.stage);
         let mut digest = digest::Context::new(&digest::SHA256);
+        let counts_marks = known.is_some_and(|it| fingerprint::is_of_an_earlier_release(it.1));
         let mut ranked = Vec::from_iter(&mut objects);
         ranked.sort_by(|one, other| one.sql.cmp(&other.sql));
         for (rank, object) in (0..).zip(ranked) {
             object.rank = rank;
-            digest.update(object.sql.as_bytes());
+            digest.update(if counts_marks { &object.sql } else { &object.definition }.as_bytes());
         }
         let fingerprint = fingerprint::finish(digest, anchor, &tables, known.map(|it| it.1))?;
         Ok(Schema { preamble, objects, fingerprint, tables, new_partitions })
@@ -118,13 +121,13 @@ impl Schema {
     /// Omits what an earlier schema does.
     pub fn omit_like(&mut self, earlier: &Schema) {
         let omitted = earlier.objects.iter().filter(|it| it.is_omitted);
-        let omitted: HashSet<_> = omitted.map(|it| &it.sql).collect();
-        self.objects.iter_mut().for_each(|it| it.is_omitted = omitted.contains(&it.sql));
+        let omitted: HashSet<_> = omitted.map(|it| &it.definition).collect();
+        self.objects.iter_mut().for_each(|it| it.is_omitted = omitted.contains(&it.definition));
     }
 
     pub fn gained_over(&self, earlier: &Schema, stage: Stage) -> Vec<&Object> {
-        let old: HashSet<_> = earlier.objects(stage).map(|it| &it.sql).collect();
-        self.objects(stage).filter(|it| !old.contains(&it.sql)).collect()
+        let old: HashSet<_> = earlier.objects(stage).map(|it| &it.definition).collect();
+        self.objects(stage).filter(|it| !old.contains(&it.definition)).collect()
     }
 
     pub fn objects(&self, stage: Stage) -> impl Iterator<Item = &Object> {
@@ -245,7 +248,10 @@ impl Object {
             it.tokens.first() == Some(&Token::Alter)
                 && it.tokens.windows(2).any(|pair| pair == [Token::Attach, Token::Partition])
         });
-        let object = |(statements, stage)| Object {
+        let is_mark = |it: &Statement| {
+            matches!(it.tokens[..], [Token::Alter, .., Token::Cluster, Token::On, _])
+        };
+        let object = |(statements, stage): (&[Statement], Stage)| Object {
             rank: 0,
             has_owner,
             is_attachment,
@@ -253,6 +259,7 @@ impl Object {
             relation: (entry.class == PG_CLASS).then_some(entry.oid),
             is_schema: entry.class == PG_NAMESPACE,
             sql: join(statements),
+            definition: join(statements.iter().filter(|it| !is_mark(it))),
             stage,
             is_omitted: false,
         };
@@ -274,6 +281,6 @@ impl Object {
     }
 }
 
-fn join(statements: &[Statement]) -> String {
-    statements.iter().flat_map(|statement| [&statement.sql, "\n"]).collect()
+fn join<'a>(statements: impl IntoIterator<Item = &'a Statement>) -> String {
+    statements.into_iter().flat_map(|statement| [&statement.sql, "\n"]).collect()
 }
