@@ -276,12 +276,19 @@ impl<'a> Ddl<'a> {
         }
     }
 
-    /// [`Self::rely_on`] all that a table's definition names, before any part of that is copied.
-    pub async fn model(&self, id: ObjectId) -> Result<Arc<Table>> {
+    /// [`Self::rely_on`] all that a table's definition names, before that is copied. `trim` takes out the parts that won't be.
+    pub async fn model(&self, id: ObjectId, trim: impl Fn(&mut Table)) -> Result<Arc<Table>> {
         let mut entered = BTreeSet::new();
         loop {
             // Whoever it waits for may rename or drop one, and change the definition to match.
-            let mut open = self.catalog().grounds_of_definition(&self.object(id)?);
+            let mut copied = Table {
+                policies: Vec::new(),
+                listings: Vec::new(),
+                materialized: None,
+                ..Table::clone(&*self.table(id)?)
+            };
+            trim(&mut copied);
+            let mut open = self.catalog().grounds_of_definition(&copied.into());
             open.retain(|&ground| entered.insert(ground));
             if open.is_empty() {
                 return self.table(id);

@@ -65,6 +65,7 @@ mod tests {
         for number in 0..2 * MAX_SUSPECTS {
             throttle.judge(now, guesser, &number.to_string(), false);
         }
+        assert_eq!(throttle.judge(now, guesser, "clerk", false), LONGEST_PAUSE);
         assert_eq!(throttle.judge(now, guesser, "clerk", true), Duration::from_secs(1));
         assert_eq!(throttle.judge(now, guesser, "clerk", true), Duration::ZERO);
     }

@@ -355,6 +355,10 @@ impl Expr {
         !self.may_wait() && !self.is_volatile()
     }
 
+    pub fn is_cheap_to_repeat(&self) -> bool {
+        self.size() <= 12 && self.is_plain()
+    }
+
     pub fn subquery(&self) -> Option<usize> {
         match self {
             Expr::Apply(Operation::Deferred(Deferred::Subquery { id, .. }), _) => Some(*id),

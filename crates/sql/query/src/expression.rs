@@ -36,6 +36,7 @@ pub enum Purpose {
 pub struct Expression {
     expr: Expr,
     data_type: Type,
+    domain: Option<ObjectId>,
     #[serde(skip)]
     needs: Needs,
     may_wait: bool,
@@ -60,11 +61,16 @@ impl Expression {
     ) -> Result<Expression> {
         let mut binder = Binder::new(environment, parameters, variables).with_fixed_parameters();
         let bound = binder.standalone(node, Clause::Standalone)?;
+        let domain = binder.domain_of_node(node).filter(|_| target.is_none());
         let bound = match target {
             Some((target, context)) => binder.cast(bound, target, context)?,
             None => binder.settle_type(bound)?,
         };
-        Expression::finish(binder, bound)
+        Ok(Expression { domain, ..Expression::finish(binder, bound)? })
+    }
+
+    pub fn domain(&self) -> Option<ObjectId> {
+        self.domain
     }
 
     pub fn has_subquery(&self) -> bool {
@@ -177,6 +183,7 @@ impl Expression {
         Expression {
             expr,
             data_type,
+            domain: None,
             needs: Needs::default(),
             may_wait,
             reads_clock,

@@ -101,12 +101,8 @@ impl Plan {
             }
             other => (other, None),
         };
-        let (command, mut query) = binder.statement(statement)?;
-        let outputs = binder.finish_columns(&mut query)?;
-        query.columns.iter().try_for_each(|it| it.value.data_type.refuse_tid())?;
-        let columns = (command == Command::Select || !outputs.is_empty())
-            .then(|| query.columns.iter().map(|column| column.describe()).collect());
-        let (program, parameters, needs) = binder.finish(query.node, outputs)?;
+        let (command, root, outputs, columns) = bind(&mut binder, statement)?;
+        let (program, parameters, needs) = binder.finish(root, outputs)?;
         // Parts that stand beside a NULL are gone from the planned program.
         let foldable = match parameters.is_empty() || variables.is_some() {
             true => Vec::new(),
@@ -123,6 +119,24 @@ impl Plan {
             plan.calls = only_calls(&plan.program).unwrap_or_default();
         }
         Ok(Arc::new(plan))
+    }
+
+    /// The parameters and columns of a statement. Nothing of it is inlined or computed.
+    pub fn outline(
+        statement: &NodeEnum,
+        environment: &Environment,
+        parameters: &[Type],
+    ) -> Result<(Vec<Type>, Option<Vec<OutputColumn>>)> {
+        if let NodeEnum::ExplainStmt(explain) = statement {
+            let query = crate::bind::syntax::required(&explain.query)?;
+            return Ok((
+                Plan::outline(query, environment, parameters)?.0,
+                Some(vec![Plan::column_of_explain(explain)?]),
+            ));
+        }
+        let mut binder = Binder::new(environment, parameters, None);
+        let (_, root, outputs, columns) = bind(&mut binder, statement)?;
+        Ok((binder.finish(root, outputs)?.1, columns))
     }
 
     /// The query of a materialized view, with the privileges of `owner`.
@@ -393,4 +407,16 @@ fn only_calls(program: &Program) -> Option<Vec<Call>> {
         Some((function.clone(), arguments.collect()))
     };
     columns.iter().map(|(_, column)| call_in(column)).collect()
+}
+
+/// A statement's kind, its tree, the slots of its result, and their descriptions if it has one.
+type Bound = (Command, crate::node::Node, Vec<crate::expr::Slot>, Option<Vec<OutputColumn>>);
+
+fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Bound> {
+    let (command, mut query) = binder.statement(statement)?;
+    let outputs = binder.finish_columns(&mut query)?;
+    query.columns.iter().try_for_each(|it| it.value.data_type.refuse_tid())?;
+    let columns = (command == Command::Select || !outputs.is_empty())
+        .then(|| query.columns.iter().map(|column| column.describe()).collect());
+    Ok((command, query.node, outputs, columns))
 }

@@ -176,7 +176,29 @@ impl Binder {
         // The path stays the role's, and with it the schemas that it may look into.
         (environment.viewer.role, environment.confinement) =
             (ObjectId::FIRST_ROLE, Confinement::Off);
-        let bound = self.bind_statement(parsed, &environment, types, None)?;
+        // To plan it would be to compute its constants with those rights.
+        let (query, has_rows) = match &parsed.node {
+            Some(NodeEnum::DeclareCursorStmt(it)) => {
+                (it.query.as_ref().and_then(|it| it.node.as_ref()), false)
+            }
+            Some(NodeEnum::CreateTableAsStmt(it)) => {
+                (it.query.as_ref().and_then(|it| it.node.as_ref()), false)
+            }
+            other => (other.as_ref().filter(|it| is_query(it)), true),
+        };
+        let bound = match query {
+            Some(query) => {
+                let (parameters, columns) = Plan::outline(query, &environment, types)?;
+                let columns = columns.filter(|_| has_rows).map(Rc::from);
+                self.assemble(
+                    parsed,
+                    &environment,
+                    types,
+                    (Action::Other, parameters.into(), columns),
+                )
+            }
+            None => self.bind_statement(parsed, &environment, types, None)?,
+        };
         let bound = Rc::into_inner(bound).expect("it has just been made");
         let basis = Basis { scope: ScopeId::NONE, ..bound.basis };
         Ok(Rc::new(Prepared { basis, action: Action::Other, ..bound }))
@@ -190,7 +212,7 @@ impl Binder {
         types: &[Type],
         variables: Option<&dyn Variables>,
     ) -> Result<Rc<Prepared>> {
-        let (action, parameters, columns) = match &parsed.node {
+        let bound = match &parsed.node {
             Some(NodeEnum::ExplainStmt(explain))
                 if crate::statement::explained_execute(explain).is_some() =>
             {
@@ -232,6 +254,16 @@ impl Binder {
             }
             _ => (Action::Other, types.into(), None),
         };
+        Ok(self.assemble(parsed, environment, types, bound))
+    }
+
+    fn assemble(
+        &self,
+        parsed: &Rc<Parsed>,
+        environment: &Environment,
+        types: &[Type],
+        (action, parameters, columns): (Action, Box<[Type]>, Option<Columns>),
+    ) -> Rc<Prepared> {
         let (parsed, basis, declared) = (parsed.clone(), self.last_basis(), types.into());
         let last_entry = Default::default();
         let reading = environment.reading.clone().filter(|it| it.was_used());
@@ -242,7 +274,7 @@ impl Binder {
             }
             _ => None,
         };
-        Ok(Rc::new(Prepared {
+        Rc::new(Prepared {
             definitions,
             parsed,
             basis,
@@ -255,7 +287,7 @@ impl Binder {
             last_entry,
             weight_bytes: OnceCell::new(),
             suits_literals: OnceCell::new(),
-        }))
+        })
     }
 
     /// Binds a statement again after DDL, keeping the types that its client has been told, and the

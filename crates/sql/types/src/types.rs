@@ -160,7 +160,7 @@ pub struct RecordType {
     /// Of a table's row. The `origins` of two can be compared only if they agree in this.
     #[serde(with = "stored_form::omitted")]
     pub numbering: u32,
-    /// Of a table's row: for each field, the domain whose base its type is.
+    /// For each field, the domain whose base its type is. It may be empty if none has one.
     #[serde(with = "stored_form::omitted")]
     pub domains: Vec<Option<Oid>>,
 }
@@ -242,9 +242,20 @@ impl RecordType {
         }
     }
 
+    pub fn with_domains(mut self: Arc<Self>, domains: Vec<Option<Oid>>) -> Arc<RecordType> {
+        if domains.iter().any(Option::is_some) {
+            Arc::make_mut(&mut self).domains = domains;
+        }
+        self
+    }
+
+    pub fn domain_of_field(&self, at: usize) -> Option<Oid> {
+        self.domains.get(at).copied().flatten()
+    }
+
     /// As `pg_attribute` has it.
     pub fn oid_of_field(&self, at: usize) -> Oid {
-        self.domains.get(at).copied().flatten().unwrap_or_else(|| self.fields[at].1.oid())
+        self.domain_of_field(at).unwrap_or_else(|| self.fields[at].1.oid())
     }
 
     pub fn is_anonymous(&self) -> bool {

@@ -77,7 +77,12 @@ impl Ddl<'_> {
     async fn replace_by_twin(&mut self, id: ObjectId, original: ObjectId) -> Result<()> {
         let announcing = async |ddl: &mut Ddl<'_>| {
             ddl.lock_table(id, Excluded::OtherDdl).await?;
-            let table = ddl.model(id).await?;
+            let trim = |it: &mut Table| {
+                (it.checks, it.triggers) = Default::default();
+                it.indexes.retain(|index| index.id == original);
+                it.columns.iter_mut().for_each(|column| column.default = None);
+            };
+            let table = ddl.model(id, trim).await?;
             let model = table.indexes[position_in(&table, original)?].clone();
             ddl.is_rearranging = true;
             let named = Table { name: model.name.clone(), ..Table::clone(&table) };

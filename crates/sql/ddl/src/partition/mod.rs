@@ -79,7 +79,7 @@ impl Ddl<'_> {
         let found =
             self.lock_if(Excluded::Everyone, ANY_RELATION, &name, Ddl::require_owner).await?;
         let id = self.plain_table(found.id)?.id;
-        self.attach(&*self.model(parent).await?, id, required(&command.bound)?).await
+        self.attach(&*self.model(parent, |_| {}).await?, id, required(&command.bound)?).await
     }
 
     /// Makes a table, whose table lock is closed, a partition.

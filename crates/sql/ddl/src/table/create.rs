@@ -42,7 +42,7 @@ impl Ddl<'_> {
             return Ok(());
         };
         let parent = match parent {
-            Some(name) => Some(self.model(self.close_parent(name).await?.id).await?),
+            Some(name) => Some(self.model(self.close_parent(name).await?.id, |_| {}).await?),
             None => None,
         };
         if let Some(parent) = &parent {
@@ -180,7 +180,7 @@ impl Ddl<'_> {
         self.rely_on(&[source]).await?;
         refuse(self.catalog().table(source).is_none(), "LIKE of anything but a table")?;
         let mut model = Model {
-            source: self.model(source).await?,
+            source: self.model(source, |it| Model::trim(it, like.options)).await?,
             including: like.options,
             positions: Vec::new(),
         };
@@ -193,11 +193,8 @@ impl Ddl<'_> {
             (column.not_null, column.domain) = (source.not_null, source.domain);
             (column.collation, column.is_virtual) = (source.collation, source.is_virtual);
             column.comment = source.comment.clone().filter(|_| model.includes(Model::COMMENTS));
-            column.default = source.default.clone().filter(|default| match default {
-                ColumnDefault::Identity { .. } => model.includes(Model::IDENTITY),
-                ColumnDefault::Generated(_) => model.includes(Model::GENERATED),
-                _ => model.includes(Model::DEFAULTS),
-            });
+            column.default =
+                source.default.clone().filter(|it| model.includes(Model::option_for(it)));
             let (mut table, position) = self.append_column(id, column)?;
             if let Some(ColumnDefault::Identity { sequence: old, always }) =
                 table.column(position).default
@@ -464,6 +461,25 @@ impl Model {
     const GENERATED: u32 = 1 << 4;
     const IDENTITY: u32 = 1 << 5;
     const INDEXES: u32 = 1 << 6;
+
+    /// Takes out what LIKE with these options leaves behind.
+    fn trim(table: &mut Table, including: u32) {
+        table.triggers.clear();
+        table.partitioning = None;
+        table.checks.retain(|_| including & Model::CONSTRAINTS != 0);
+        table.indexes.retain(|_| including & Model::INDEXES != 0);
+        for column in &mut table.columns {
+            column.default.take_if(|default| including & Model::option_for(default) == 0);
+        }
+    }
+
+    fn option_for(default: &ColumnDefault) -> u32 {
+        match default {
+            ColumnDefault::Identity { .. } => Model::IDENTITY,
+            ColumnDefault::Generated(_) => Model::GENERATED,
+            _ => Model::DEFAULTS,
+        }
+    }
 
     fn includes(&self, what: u32) -> bool {
         self.including & what != 0

@@ -22,7 +22,8 @@ impl Ddl<'_> {
         self.require_owner(found)?;
         self.session.outwait_long_users(&self.transaction, found.holder).await?;
         let found = self.close_named(ANY_RELATION, name).await?;
-        let mut parent = Table::clone(&*self.model(self.plain_table(found.id)?.id).await?);
+        let trim = |it: &mut Table| (it.indexes, it.triggers) = Default::default();
+        let mut parent = Table::clone(&*self.model(self.plain_table(found.id)?.id, trim).await?);
         if parent.partitioning.is_some()
             || parent.partition.is_some()
             || statement.partspec.is_some()

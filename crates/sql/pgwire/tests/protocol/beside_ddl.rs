@@ -10,13 +10,13 @@ fn a_concurrent_refresh_waits_for_an_index_build() {
         let [mut client, mut builder, mut holder] = [connect(), connect(), connect()];
         holder.query("SELECT pg_advisory_lock(1)").lines();
         let schema = "CREATE FUNCTION held(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-                AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN n; END';
-            CREATE MATERIALIZED VIEW report AS SELECT 1 AS id; CREATE UNIQUE INDEX ON report (id);
+                AS 'BEGIN PERFORM nextval(''public.calls''), pg_advisory_xact_lock_shared(1); RETURN n; END';
+            CREATE SEQUENCE calls; CREATE MATERIALIZED VIEW report AS SELECT 1 AS id; CREATE UNIQUE INDEX ON report (id);
             SET lock_timeout = '200ms'";
         assert_eq!(client.query(schema).lines().last().unwrap(), "SET");
         builder.query("CREATE INDEX CONCURRENTLY ON report (held(id))").send();
-        let is_held = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
-        eventually("the build reads rows", || client.query(is_held).lines() != ["SELECT 0"]);
+        let is_held = "SELECT is_called FROM calls";
+        eventually("the build reads rows", || client.query(is_held).lines()[0] == "(t)");
         let refresh = "REFRESH MATERIALIZED VIEW CONCURRENTLY report";
         assert_eq!(client.query(refresh).lines(), ["ERROR 55P03"]);
         holder.query("SELECT pg_advisory_unlock(1)").lines();

@@ -51,12 +51,35 @@ fn nested(shape: &str, innermost: &str, depth: usize) -> String {
 fn an_expression_that_doubles_at_each_level_is_too_complex() {
     let cases = [
         nested("((true, v) <= (?, v))", "v > 1", 11),
-        nested("row((?).*)::pair", "row(v, v)::pair", 17),
+        nested("coalesce(row((?).*)::pair)", "row(v, v)::pair", 17),
     ];
     let cases = cases.map(|it| {
         format!("CREATE TYPE pair AS (a int, b int); SELECT {it} FROM (VALUES (1)) t (v)")
     });
     assert_all_fail("54001", "", &cases.each_ref().map(String::as_str));
+    let rows = nested("(SELECT q AS a, q AS b FROM ? q)", "pg_class", 14);
+    assert_all_fail("54001", "", &[&format!("SELECT FROM {rows} q WHERE false")]);
+}
+
+#[test]
+fn the_fields_of_a_wide_row_do_not_each_copy_it() {
+    let server = TestServer::start();
+    let columns = String::from_iter((0..500).map(|at| format!(", c{at} text")));
+    let script = format!(
+        r#"CREATE TABLE t (id int{columns}); INSERT INTO t VALUES (1, 'a');
+        INSERT INTO t SELECT (jsonb_populate_record(t, '{{"id": 2}}')).* FROM t RETURNING id, c0"#
+    );
+    assert_eq!(server.connect().query(&script).lines()[2..], ["(2, a)", "INSERT 0 1"]);
+}
+
+#[test]
+fn an_inlined_call_before_between_opens_an_index() {
+    let server = TestServer::start();
+    let script = "CREATE TABLE t (n int); CREATE INDEX by_size ON t (abs(n));
+        CREATE FUNCTION size(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT abs($1)';
+        EXPLAIN SELECT * FROM t WHERE size(n) BETWEEN 1 AND 1 OR size(n) IN (5, 7)";
+    let answers = server.connect().query(script).lines().concat();
+    assert!(answers.contains("by_size"), "{answers}");
 }
 
 #[test]

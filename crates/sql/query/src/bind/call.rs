@@ -702,7 +702,8 @@ impl<'a> Binder<'a> {
                     name => (name.into(), output.data_type.clone()),
                 };
                 let fields = function.outputs().enumerate().map(field).collect();
-                Type::Record(Some(RecordType::anonymous(fields)))
+                let domains = function.outputs().map(|it| it.domain.map(|id| id.0)).collect();
+                Type::Record(Some(RecordType::anonymous(fields).with_domains(domains)))
             }
             Returns::Trigger => {
                 bail!(FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers")

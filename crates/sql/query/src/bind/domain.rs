@@ -4,7 +4,7 @@ use pg_query::NodeEnum;
 use tidepool_catalog::{Column, Domain, ObjectId};
 use tidepool_types::{Result, SqlError, Type, Value, quote_identifier, sql_error};
 
-use super::syntax::{each, optional};
+use super::syntax::{built_in_name, each, optional};
 use super::{Binder, Derivation, Typed};
 use crate::expr::{Expr, Operation, Slot};
 
@@ -162,8 +162,16 @@ impl Binder<'_> {
         column.domain.or_else(|| self.catalog.domain_of_column(column.origin?))
     }
 
+    pub(super) fn shared_domain(
+        &self,
+        left: &super::scope::Column,
+        right: &super::scope::Column,
+    ) -> Option<ObjectId> {
+        self.domain_of_column(left).filter(|it| self.domain_of_column(right) == Some(*it))
+    }
+
     /// Of an expression that has just been bound, or of one of its parts.
-    pub(super) fn domain_of_node(&self, node: &NodeEnum) -> Option<ObjectId> {
+    pub fn domain_of_node(&self, node: &NodeEnum) -> Option<ObjectId> {
         self.domains_by_node.get(&std::ptr::from_ref(node)).copied()
     }
 
@@ -179,6 +187,20 @@ impl Binder<'_> {
             first.filter(|_| domains.all(|other| other == first))
         };
         let domain = match node {
+            // These aggregates give one of their inputs.
+            NodeEnum::FuncCall(call)
+                if matches!(
+                    built_in_name(call),
+                    Some("any_value" | "mode" | "percentile_disc")
+                ) =>
+            {
+                let sorted = each!(call.agg_order, SortBy).next().filter(|_| call.agg_within_group);
+                let input = sorted
+                    .map_or(call.args.first().and_then(|it| it.node.as_ref()), |it| {
+                        optional(&it.node)
+                    });
+                input.and_then(|it| self.domain_of_node(it))
+            }
             NodeEnum::ColumnRef(_)
             | NodeEnum::ParamRef(_)
             | NodeEnum::AIndirection(_)
@@ -202,18 +224,16 @@ impl Binder<'_> {
         };
     }
 
-    /// `pg_typeof`, if its argument has to do with a domain. Expressions don't keep track of them.
+    /// `pg_typeof`, if its argument has to do with a domain. Arrays don't keep track of them.
     pub(super) fn domain_of(&mut self, argument: &NodeEnum) -> Result<Option<Typed>> {
         if self.catalog.domains().next().is_none() {
             return Ok(None);
         }
         let before = self.domain_uses;
-        let origin = self.expand(argument)?.pop().and_then(|column| column.origin);
+        let known = self.expand(argument)?.pop().and_then(|column| self.domain_of_column(&column));
         let domain = match argument {
-            NodeEnum::ColumnRef(_) => self.domain_at(origin).map(|domain| domain.id),
-            NodeEnum::TypeCast(cast) if let Some(name) = &cast.type_name => {
-                self.type_named(name)?.1
-            }
+            _ if known.is_some() => known,
+            NodeEnum::ColumnRef(_) | NodeEnum::TypeCast(_) => None,
             _ if self.domain_uses == before => None,
             _ => return Err(SqlError::unsupported("pg_typeof of an expression over a domain")),
         };

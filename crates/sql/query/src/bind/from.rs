@@ -471,10 +471,15 @@ impl<'a> Binder<'a> {
                 (!definitions.is_empty()).then(|| fields.iter().map(|it| it.1.clone()).collect());
             let mut own: Vec<_> =
                 fields.into_iter().map(|(name, of)| self.new_column(&name, of)).collect();
-            let domains = self.domains_of_row(&value.data_type);
             for (index, column) in own.iter_mut().enumerate() {
                 let field = super::Derivation::of_field(self.catalog, &value.data_type, index);
-                column.domain = domains.get(index).copied().flatten();
+                column.domain = match (&value.data_type, &value.expr) {
+                    (Type::Record(Some(of)), _) => of.domain_of_field(index).map(catalog::ObjectId),
+                    (_, Expr::Apply(Operation::Deferred(Deferred::Function(it)), _)) => {
+                        it.result_domain
+                    }
+                    _ => None,
+                };
                 column.value.collation = if spreads { field } else { value.collation };
             }
             origins.extend(own.iter().map(|it| self.origin_of_field(&value.data_type, &it.name)));
@@ -643,8 +648,7 @@ impl<'a> Binder<'a> {
         if kind == JoinType::JoinFull {
             expr = Operation::Coalesce.of([expr, self.coerce(right.value.clone(), &common)?]);
         }
-        let domain =
-            self.domain_of_column(left).filter(|it| self.domain_of_column(right) == Some(*it));
+        let domain = self.shared_domain(left, right);
         // An origin would lend its domain, which the other side's values need not pass.
         let is_unchanged = expr == source.value.expr && self.domain_of_column(source) == domain;
         let origin = source.origin.filter(|_| is_unchanged);

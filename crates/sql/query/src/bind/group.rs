@@ -9,7 +9,7 @@ use super::scope::Column;
 use super::spelling::remove_marks;
 use super::syntax::{self, each, inner, optional};
 use super::{Binder, Clause, Typed};
-use crate::expr::{Expr, Slots};
+use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Aggregate, AggregateCall, SortKey};
 
 const MAX_GROUPING_SETS: usize = 4096;
@@ -264,6 +264,22 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// A table's primary key determines its other columns.
+    fn key_that_determines(
+        &self,
+        slot: Slot,
+        grouping: &Aggregate,
+    ) -> Option<tidepool_catalog::ObjectId> {
+        let is_always_key = |column| {
+            let position = grouping.keys.iter().position(|key| key.0 == column);
+            position.is_some_and(|at| grouping.sets.iter().all(|set| set.contains(&at)))
+        };
+        self.levels.last()?.tables.iter().filter(|of| of.contains(slot)).find_map(|of| {
+            let key = of.table.primary_key.as_ref()?;
+            key.columns.iter().all(|&at| is_always_key(of.column(at))).then_some(key.id)
+        })
+    }
+
     /// Rewrites an expression above the grouping to read its keys. `input` is what lies below.
     pub(super) fn regroup(
         &mut self,
@@ -279,32 +295,25 @@ impl Binder<'_> {
         });
         if self.level().has_grouping_sets {
             remove_marks(expr);
-            read_keys_however_written(expr, grouping, input);
+            let mut ungrouped = &expr.slots() & input;
+            ungrouped.retain(|&slot| {
+                grouping.keys.iter().all(|key| key.0 != slot)
+                    && self.key_that_determines(slot, grouping).is_none()
+            });
+            read_keys_however_written(expr, grouping, &ungrouped);
         }
         for &slot in expr.slots().intersection(input) {
             if grouping.keys.iter().any(|key| key.0 == slot) {
                 continue;
             }
-            // A table's primary key determines its other columns.
-            let is_always_key = |column| {
-                let position = grouping.keys.iter().position(|key| key.0 == column);
-                position.is_some_and(|at| grouping.sets.iter().all(|set| set.contains(&at)))
-            };
-            let determined = self.level().tables.iter().find(|of| {
-                let key = of.table.key_columns();
-                of.contains(slot)
-                    && !key.is_empty()
-                    && key.iter().all(|&at| is_always_key(of.column(at)))
-            });
-            let Some(key) = determined.map(|of| of.table.primary_key.as_ref().map(|it| it.id))
-            else {
+            let Some(key) = self.key_that_determines(slot, grouping) else {
                 let name = &self.labels[slot.0];
                 bail!(
                     GROUPING_ERROR,
                     "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
                 );
             };
-            self.needs.resolution.keys.extend(key.filter(|_| self.barrier.is_none()));
+            self.needs.resolution.keys.extend(Some(key).filter(|_| self.barrier.is_none()));
             grouping.sets.iter_mut().for_each(|set| set.push(grouping.keys.len()));
             grouping.keys.push((slot, Expr::Slot(slot)));
         }
@@ -313,13 +322,12 @@ impl Binder<'_> {
 }
 
 /// What has no value of its own above the grouping may still be a key, such as one whose cast is implicit here.
-fn read_keys_however_written(expr: &mut Expr, grouping: &Aggregate, input: &Slots) {
-    let ungrouped = input - &grouping.keys.iter().map(|key| key.0).collect();
-    if !expr.reads_any(&ungrouped) {
+fn read_keys_however_written(expr: &mut Expr, grouping: &Aggregate, ungrouped: &Slots) {
+    if ungrouped.is_empty() {
         return;
     }
     let mut keys = grouping.keys.clone();
-    keys.retain(|key| key.1.reads_any(&ungrouped));
+    keys.retain(|key| key.1.reads_any(ungrouped));
     keys.iter_mut().for_each(|key| remove_marks(&mut key.1));
     expr.replace(&mut |part| match part.subquery() {
         // It reads slots itself, not through its arguments.

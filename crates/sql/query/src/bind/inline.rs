@@ -99,6 +99,24 @@ impl Bodies {
             if body.size() <= MAX_INLINED_SIZE {
                 *expr = body;
             }
+        } else if let Expr::Apply(Operation::Let, parts) = expr
+            && parts[0].is_cheap_to_repeat()
+        {
+            // It was a call when it was bound. An index can serve it only where it is spelled out.
+            let (mut body, value) = (parts.remove(1), parts.remove(0));
+            replace_operand(&mut body, &value);
+            *expr = body;
+        }
+    }
+}
+
+fn replace_operand(expr: &mut Expr, value: &Expr) {
+    match expr {
+        Expr::Operand => expr.clone_from(value),
+        // Its body has an operand of its own.
+        Expr::Apply(Operation::Let, parts) => with_room(|| replace_operand(&mut parts[0], value)),
+        _ => {
+            with_room(|| expr.arguments_mut().iter_mut().for_each(|it| replace_operand(it, value)))
         }
     }
 }

@@ -223,6 +223,10 @@ impl Variables for Inputs<'_> {
         Precedence::Column
     }
 
+    fn domain(&self, parameter: usize) -> Option<ObjectId> {
+        self.0.inputs().nth(parameter)?.domain
+    }
+
     fn will_run(&self) -> bool {
         false
     }

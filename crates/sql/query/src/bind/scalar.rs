@@ -19,8 +19,12 @@ const MAX_ROW_NESTING: usize = 200;
 const MAX_NESTED_FIELDS: usize = 100_000;
 /// Some constructs copy their operands, so that nesting them would double an expression's size at each level. It may
 /// be larger than its text accounts for by only this much.
-pub(super) const MAX_COPIED_SIZE: usize = 200_000;
+const MAX_COPIED_SIZE: usize = 200_000;
 const MAX_SIZE_PER_PART: usize = 16;
+
+pub(super) fn require_small(of: &Type) -> Result<()> {
+    if of.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) { Ok(()) } else { Err(crate::parse::too_deep()) }
+}
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
@@ -30,9 +34,8 @@ impl Binder<'_> {
         self.written = outer;
         self.note_domain(node, &bound.data_type);
         let most_size = MAX_COPIED_SIZE + MAX_SIZE_PER_PART * (self.parts.get() - earlier_parts);
-        if !bound.data_type.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS)
-            || bound.expr.size() > most_size
-        {
+        require_small(&bound.data_type)?;
+        if bound.expr.size() > most_size {
             return Err(crate::parse::too_deep());
         }
         Ok(match node {
@@ -276,7 +279,7 @@ impl Binder<'_> {
         value: Typed,
         body: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
     ) -> Result<Typed> {
-        if value.expr.size() <= 12 && value.expr.is_plain() {
+        if value.expr.is_cheap_to_repeat() {
             return body(self, value);
         }
         let body = body(

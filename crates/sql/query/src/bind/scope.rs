@@ -192,7 +192,8 @@ impl Item {
 pub fn record_of(columns: &[Column]) -> Arc<RecordType> {
     let field = |column: &Column| (column.name.clone(), column.value.data_type.clone());
     let collations = columns.iter().map(|it| it.value.collation.oid()).collect();
-    RecordType::collated(columns.iter().map(field).collect(), collations)
+    let domains = columns.iter().map(|it| it.domain.map(|id| id.0)).collect();
+    RecordType::collated(columns.iter().map(field).collect(), collations).with_domains(domains)
 }
 
 impl Binder<'_> {
@@ -445,6 +446,7 @@ impl Binder<'_> {
 
     pub(super) fn column(&mut self, reference: &ast::ColumnRef) -> Result<Column> {
         let found = self.column_named(reference).map_err(|error| error.at(reference.location))?;
+        super::scalar::require_small(&found.value.data_type)?;
         self.note_read(&found)?;
         self.note_reference(reference, &found);
         Ok(found)
@@ -584,7 +586,7 @@ pub fn field(catalog: &Catalog, row: Typed, name: &str) -> Result<Column> {
     }
     let fields = of.fields().unwrap_or_default();
     match fields.iter().position(|field| field.0 == name) {
-        Some(index) => Ok(field_at(catalog, &row, index)),
+        Some(index) => Ok(field_at(catalog, of, index, Operation::Field(index).of([row.expr]))),
         None => bail!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in {of} data type"),
     }
 }
@@ -594,20 +596,51 @@ pub fn fields(catalog: &Catalog, row: Typed) -> Result<Vec<Column>> {
     let Some(fields) = row.data_type.fields() else {
         bail!(WRONG_OBJECT_TYPE, "type {} is not composite", row.data_type);
     };
-    if row.expr.size() * fields.len().saturating_sub(1) > super::scalar::MAX_COPIED_SIZE {
-        return Err(crate::parse::too_deep());
+    let (mut columns, mut size, is_volatile) = (Vec::new(), 0, row.expr.is_volatile());
+    for index in 0..fields.len() {
+        let own = if is_volatile { None } else { built_field(&row.expr, index) };
+        let expr = own.unwrap_or_else(|| Operation::Field(index).of([row.expr.clone()]));
+        size += expr.size();
+        if size > super::MAX_PARTS {
+            return Err(crate::parse::too_deep());
+        }
+        columns.push(field_at(catalog, &row.data_type, index, expr));
     }
-    Ok((0..fields.len()).map(|index| field_at(catalog, &row, index)).collect())
+    Ok(columns)
 }
 
-fn field_at(catalog: &Catalog, row: &Typed, index: usize) -> Column {
-    let Type::Record(Some(shape)) = &row.data_type else { unreachable!("it has a field") };
+/// One field of a row that is built field by field, without a copy of all the others.
+fn built_field(row: &Expr, index: usize) -> Option<Expr> {
+    match row {
+        Expr::Apply(Operation::Row(_), values) => values.get(index).cloned(),
+        Expr::Apply(Operation::Case, parts) => {
+            let is_condition = |at: usize| at.is_multiple_of(2) && at + 1 < parts.len();
+            let part = |(at, it): (usize, &Expr)| match is_condition(at) {
+                true => Some(it.clone()),
+                false => crate::parse::with_room(|| built_field(it, index)),
+            };
+            Some(
+                Operation::Case.of(parts
+                    .iter()
+                    .enumerate()
+                    .map(part)
+                    .collect::<Option<Vec<_>>>()?),
+            )
+        }
+        Expr::Apply(Operation::Fail(_), _) => Some(row.clone()),
+        _ => (*row == Expr::NULL).then_some(Expr::NULL),
+    }
+}
+
+fn field_at(catalog: &Catalog, row: &Type, index: usize, expr: Expr) -> Column {
+    let Type::Record(Some(shape)) = row else { unreachable!("it has a field") };
     let (name, of) = shape.fields[index].clone();
-    let domain = match shape.origins.get(index) {
-        Some(&Some((table, at))) => catalog.domain_of_column((ObjectId(table), at)),
-        _ => catalog.domains_of_row(ObjectId(shape.oid)).get(index).copied().flatten(),
+    let copied = || {
+        let (table, at) = (*shape.origins.get(index)?)?;
+        catalog.domain_of_column((ObjectId(table), at))
     };
-    let collation = Derivation::of_field(catalog, &row.data_type, index);
-    let value = Typed { collation, ..Operation::Field(index).of([row.expr.clone()]).typed(of) };
+    let domain = shape.domain_of_field(index).map(ObjectId).or_else(copied);
+    let collation = Derivation::of_field(catalog, row, index);
+    let value = Typed { collation, ..expr.typed(of) };
     Column { domain, ..Column::new(name, value) }
 }

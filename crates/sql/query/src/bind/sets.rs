@@ -112,10 +112,12 @@ impl Binder<'_> {
         if compares && collations.contains(&Derivation::Indeterminate) {
             bail!(COLLATION_MISMATCH, "collation mismatch between implicit collations");
         }
-        let domains =
-            Vec::from_iter(left.columns.iter().zip(&right.columns).map(|(left, right)| {
-                self.domain_of_column(left).filter(|it| self.domain_of_column(right) == Some(*it))
-            }));
+        let domains = Vec::from_iter(
+            left.columns
+                .iter()
+                .zip(&right.columns)
+                .map(|(left, right)| self.shared_domain(left, right)),
+        );
         // A chain of UNIONs becomes one node, so that it is no deeper for being long.
         let extends = select.op() == SetOperation::SetopUnion
             && select.larg.as_deref().is_some_and(|it| is_bare_union(it) && it.all == select.all)
@@ -300,6 +302,9 @@ impl Binder<'_> {
         let mut columns: Vec<_> =
             names.zip(types).map(|(name, of)| self.new_column(name, of)).collect();
         columns.iter_mut().zip(collations).for_each(|(column, it)| column.value.collation = it);
+        for ((column, first), later) in columns.iter_mut().zip(&seed.columns).zip(&step.columns) {
+            column.domain = self.shared_domain(first, later);
+        }
         let inputs = [self.fill(seed, &columns)?, self.fill(step, &columns)?];
         let recursive =
             Kind::Recursive { working, round, all: select.all, columns: slots_of(&columns) };

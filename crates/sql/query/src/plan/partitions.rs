@@ -17,7 +17,7 @@ use crate::node::{Estimate, Kind, Node, PartitionScan, Program, Scan, SortKey, T
 use crate::partitions::{KeyTest, Partitions, Relation};
 
 /// Of the conditions, of which each partition's scan has a copy, in all.
-const MAX_COPIED_SIZE: usize = 1_000_000;
+const MAX_COPIED_SIZE: usize = 2_000_000;
 
 impl Planner<'_> {
     pub(super) fn plan_partitions(

@@ -91,12 +91,16 @@ impl Variables for Resolver<'_> {
     }
 }
 
-/// All that EXECUTE sees of a routine. They are the last of its parameters.
-struct TransitionTables<'a>(&'a Routine, &'a [Type]);
+/// All that EXECUTE sees of a routine: the types and domains of its parameters, the last of which are any transition tables.
+struct DynamicInputs<'a>(&'a Routine, &'a [Type], &'a [Option<tidepool_catalog::ObjectId>]);
 
-impl Variables for TransitionTables<'_> {
+impl Variables for DynamicInputs<'_> {
+    fn domain(&self, parameter: usize) -> Option<tidepool_catalog::ObjectId> {
+        *self.2.get(parameter)?
+    }
+
     fn resolve(&self, name: &[&str]) -> Option<(usize, Type)> {
-        let TransitionTables(routine, types) = self;
+        let DynamicInputs(routine, types, _) = self;
         let slots = &routine.transition_tables;
         let position =
             slots.iter().position(|&slot| name == [&routine.variables[slot].name[..]])?;
@@ -296,19 +300,20 @@ impl<'call> Frame<'call> {
         .await
     }
 
-    /// For EXECUTE in a trigger with transition tables.
+    /// For EXECUTE with transition tables or domains, of which a cached statement knows nothing.
     pub async fn prepare_dynamic(
         &mut self,
         parsed: Rc<crate::statement::Parsed>,
         types: &[Type],
+        domains: &[Option<tidepool_catalog::ObjectId>],
     ) -> Result<Rc<Prepared>> {
-        let tables = TransitionTables(self.routine, types);
+        let inputs = DynamicInputs(self.routine, types, domains);
         self.enter(
             &Fragment::new((), None),
             Prepared::table_locks,
             Prepared::plan,
             |session, environment, _, _| {
-                session.binder.bind_statement(&parsed, environment, types, Some(&tables))
+                session.binder.bind_statement(&parsed, environment, types, Some(&inputs))
             },
         )
         .await
@@ -326,6 +331,11 @@ impl<'call> Frame<'call> {
     }
 
     pub async fn evaluate_typed(&mut self, expr: &Expr) -> Result<(Value, Type)> {
+        let (value, expression) = self.bind_and_evaluate(expr).await?;
+        Ok((value, expression.data_type().clone()))
+    }
+
+    pub async fn bind_and_evaluate(&mut self, expr: &Expr) -> Result<(Value, Rc<Expression>)> {
         let (node, target) = &expr.syntax;
         let expression = self
             .enter(
@@ -357,7 +367,7 @@ impl<'call> Frame<'call> {
                 value
             }
         };
-        Ok((value, expression.data_type().clone()))
+        Ok((value, expression))
     }
 
     /// Evaluates an expression as a value of a variable's type.
@@ -574,7 +584,7 @@ pub(super) fn shape_of(columns: &[OutputColumn]) -> Arc<RecordType> {
     );
     let origins = columns.iter().map(|it| it.origin.map(|(table, position)| (table.0, position)));
     Arc::make_mut(&mut shape).origins = origins.collect();
-    shape
+    shape.with_domains(columns.iter().map(|it| it.domain.map(|id| id.0)).collect())
 }
 
 /// PL/pgSQL's assignment. Rows convert field by field, and missing fields are null.

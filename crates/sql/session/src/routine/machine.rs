@@ -489,12 +489,15 @@ impl<'call> Machine<'call> {
         if text.is_null() {
             bail!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
         }
-        let (mut arguments, mut types) = (Vec::new(), Vec::new());
+        let (mut arguments, mut types, mut domains) = (Vec::new(), Vec::new(), Vec::new());
         for argument in using {
-            let (value, data_type) = self.frame.evaluate_typed(argument).await?;
+            let (value, expression) = self.frame.bind_and_evaluate(argument).await?;
             arguments.push(value);
-            types.push(data_type);
+            types.push(expression.data_type().clone());
+            domains.push(expression.domain());
         }
+        let may_be_cached =
+            self.frame.routine.transition_tables.is_empty() && domains.iter().all(Option::is_none);
         for &slot in &self.frame.routine.transition_tables {
             arguments.push(self.frame.values[slot].clone());
             types.push(self.frame.routine.variables[slot].data_type.clone());
@@ -503,10 +506,11 @@ impl<'call> Machine<'call> {
         let mut statements = binder.statements(text.as_str()?, interrupt).await?.into_iter();
         loop {
             let statement = statements.next().expect("the last one returns");
-            let prepared = match self.frame.routine.transition_tables.is_empty() {
+            let prepared = match may_be_cached {
                 true => self.frame.session.enter_statement(&statement, &types).await?,
                 false => {
-                    Box::pin(self.frame.prepare_dynamic(statement.parsed.clone(), &types)).await?
+                    Box::pin(self.frame.prepare_dynamic(statement.parsed.clone(), &types, &domains))
+                        .await?
                 }
             };
             self.frame.follow_ddl();
