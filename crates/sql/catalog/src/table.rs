@@ -296,13 +296,13 @@ pub struct Column {
     pub dropped: bool,
     /// What roles may do with it, beyond what they may do with its table.
     pub grants: Vec<(ObjectId, crate::Privileges)>,
-    pub comment: Option<String>,
     /// Generated, and declared VIRTUAL. It is stored all the same, but must read as if it were computed each time.
     #[serde(with = "stored_form::omitted")]
     pub is_virtual: bool,
     /// See [`numbering_of`].
     #[serde(with = "stored_form::omitted")]
     pub numbering: u32,
+    pub comment: Option<String>,
 }
 
 /// How often ATTACH PARTITION has given a table's columns other positions.

@@ -154,15 +154,16 @@ pub struct RecordType {
     /// Of a query's row in a routine: for each field, the table's column that it is a copy of.
     #[serde(with = "stored_form::omitted")]
     pub origins: Vec<Option<(Oid, u16)>>,
-    /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
-    #[serde(with = "stored_form::omitted")]
-    pub collations: Vec<Option<Oid>>,
     /// Of a table's row. The `origins` of two can be compared only if they agree in this.
     #[serde(with = "stored_form::omitted")]
     pub numbering: u32,
     /// For each field, the domain whose base its type is. It may be empty if none has one.
     #[serde(with = "stored_form::omitted")]
     pub domains: Vec<Option<Oid>>,
+    /// Of an anonymous row's fields, if any has one that is not the default. Only binders read it.
+    /// It stays last, since the recordings of stored forms label what follows a type by its last field.
+    #[serde(with = "stored_form::omitted")]
+    pub collations: Vec<Option<Oid>>,
 }
 
 /// PostgreSQL's `typcategory`, which steers the choice among overloads.
