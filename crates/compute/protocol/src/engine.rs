@@ -88,6 +88,11 @@ pub trait Engine {
         reading
     }
 
+    /// Like [`Self::order_time`], but later times need not be after this one.
+    fn follow_time(&self, reading: i64) -> i64 {
+        reading
+    }
+
     /// An id that no one has used. Costs no message: a tree exists, empty, until it is written.
     fn new_tree(&self) -> Result<TreeId, EngineError>;
 

@@ -151,6 +151,10 @@ impl Engine for Critical {
         critical(|| self.0.since_eviction())
     }
 
+    fn follow_time(&self, reading: i64) -> i64 {
+        critical(|| self.0.follow_time(reading))
+    }
+
     fn order_time(&self, reading: i64) -> i64 {
         critical(|| self.0.order_time(reading))
     }

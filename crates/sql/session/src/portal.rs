@@ -58,7 +58,7 @@ impl Session {
     /// A Parse or a Bind may come before its transaction has begun.
     fn look_at_clock(&mut self) -> &Context {
         if self.block.phase == Phase::Idle {
-            self.context.transaction_time = crate::clock::now();
+            self.context.transaction_time = self.start_time(crate::clock::now());
         }
         &self.context
     }

@@ -316,10 +316,27 @@ impl Session {
         self.transaction.iter().for_each(|it| it.observe_now(Source::Client));
     }
 
+    /// What SQL sees as the start of a statement or transaction, for a reading of this machine's clock. It is not
+    /// before any time that the session has been given.
+    pub(crate) fn start_time(&self, reading: i64) -> i64 {
+        let engine = self.thread.catalog.engine();
+        let time = engine.follow_time(reading);
+        // A clock that waits for another stands still, but a session's transactions must not share a time.
+        let last = self.context.statement_time.max(self.context.transaction_time);
+        if time > reading && time == last { engine.order_time(time + 1) } else { time }
+    }
+
+    /// Durations go by this machine's clock, which a rehearsal's time may be ahead of.
+    fn note_statement_start(&mut self) {
+        self.statement_began = now().min(self.attempt.rehearsed_at.take().unwrap_or(i64::MAX));
+    }
+
     /// Begins work on a statement of the client's: binding it, or running it.
     pub(crate) fn start_statement(&mut self) {
-        self.statement_began = self.attempt.rehearsed_at.take().unwrap_or_else(now);
-        self.context.statement_time = self.statement_began;
+        let rehearsed_at = self.attempt.rehearsed_at;
+        self.note_statement_start();
+        self.context.statement_time =
+            rehearsed_at.unwrap_or_else(|| self.start_time(self.statement_began));
         self.transaction.iter().for_each(Transaction::start_statement);
         self.restart_timeout();
         self.open_block();
@@ -327,7 +344,7 @@ impl Session {
 
     /// The same for a later statement of a query string. As in PostgreSQL, it has the time of the first.
     pub(crate) fn start_later_statement(&mut self) {
-        self.statement_began = self.attempt.rehearsed_at.take().unwrap_or_else(now);
+        self.note_statement_start();
         self.restart_timeout();
         self.open_block();
     }

@@ -92,6 +92,10 @@ impl Engine for LocalEngine {
         core.shard.live().map(|it| it.since_eviction()).unwrap_or_default()
     }
 
+    fn follow_time(&self, reading: i64) -> i64 {
+        self.hub.shared.switch.time_of_day.follow(reading)
+    }
+
     fn order_time(&self, reading: i64) -> i64 {
         self.hub.shared.switch.time_of_day.order(reading)
     }

@@ -1,12 +1,10 @@
 //! Times that are read under a row's lock rise with its holders, though the machines' clocks differ.
 
-use tidepool_testbed::{Background, eventually, postgres, rows};
+use tidepool_testbed::{Background, Cluster, eventually, postgres, rows};
 
 use crate::start;
 
-#[test]
-fn a_node_whose_clock_is_behind_gives_no_earlier_time_under_a_lock() {
-    let cluster = start("--nodes 2 --threads 1");
+fn set_back_node_1(cluster: &Cluster) -> Background {
     let in_folder = |folder: std::fs::DirEntry| folder.path().join("faketime/libfaketimeMT.so.1");
     let mut libraries = std::fs::read_dir("/usr/lib").unwrap().flatten().map(in_folder);
     let library = libraries.find(|it| it.exists()).expect("faketime is installed");
@@ -15,9 +13,36 @@ fn a_node_whose_clock_is_behind_gives_no_earlier_time_under_a_lock() {
     let mut node = cluster.command(&argv[0]);
     node.args(&argv[1..]).env("LD_PRELOAD", library).env("FAKETIME", "-1");
     node.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_DISABLE_SHM", "1");
-    let _node = Background::start(&mut node);
+    let node = Background::start(&mut node);
     let connect = || cluster.config(1).connect(postgres::NoTls)?.batch_execute("SELECT");
     eventually("it serves", || connect().is_ok());
+    node
+}
+
+#[test]
+fn a_session_whose_clock_is_behind_never_goes_back_in_time() {
+    let cluster = start("--nodes 2 --threads 1");
+    let _node = set_back_node_1(&cluster);
+    let [mut other, mut own] = [0, 1].map(|node| cluster.connect(node));
+    own.batch_execute("CREATE TABLE period (at timestamptz)").unwrap();
+    for start in ["now()", "statement_timestamp()", "'now'::timestamptz"] {
+        for client in [&mut other, &mut own] {
+            client.batch_execute("INSERT INTO period VALUES (clock_timestamp())").unwrap();
+        }
+        let read = &rows(&mut own, "SELECT clock_timestamp()::text")[0];
+        assert_eq!(rows(&mut own, &format!("SELECT ({start} >= '{read}')::int")), ["1"], "{start}");
+    }
+    let [first, second] = [(); 2].map(|()| rows(&mut own, "SELECT now()::text"));
+    assert_ne!(first, second);
+    let procedure =
+        "DO 'DECLARE at timestamptz = clock_timestamp(); BEGIN COMMIT; ASSERT now() >= at; END'";
+    own.batch_execute(procedure).unwrap();
+}
+
+#[test]
+fn a_node_whose_clock_is_behind_gives_no_earlier_time_under_a_lock() {
+    let cluster = start("--nodes 2 --threads 1");
+    let _node = set_back_node_1(&cluster);
     let mut clients = [0, 1].map(|node| cluster.connect(node));
     let tables =
         "CREATE TABLE account AS SELECT 0 AS n; CREATE TABLE entry (n int, at timestamptz)";

@@ -15,7 +15,13 @@ pub struct TimeOfDay(AtomicI64);
 impl TimeOfDay {
     /// What to give out for a reading of this machine's clock.
     pub fn order(&self, reading: i64) -> i64 {
-        let latest = self.0.fetch_max(reading, SeqCst);
+        self.0.fetch_max(reading, SeqCst);
+        self.follow(reading)
+    }
+
+    /// The same, for a time that no other node needs to hear of.
+    pub fn follow(&self, reading: i64) -> i64 {
+        let latest = self.latest();
         if (reading..=reading + MAX_LEAD_MICROS).contains(&latest) { latest } else { reading }
     }
 

@@ -861,7 +861,7 @@ impl<'call> Machine<'call> {
         }
         session.open_block();
         session.block.has_committed_part = has_committed_part;
-        session.context.transaction_time = crate::clock::now();
+        session.context.transaction_time = session.start_time(crate::clock::now());
         if chains {
             session.block.modes = modes;
         }
