@@ -17,6 +17,9 @@ Holding the next holder back until all releases were answered was the other way.
 **Left.** A transaction whose first act is to take the head of a queue asks no one, or takers would wait for each other's commits. It may pass a row whose holder's commit an *earlier* transaction
 has just read, before that holder's client has been answered. The same holds for the locks of COMMIT PREPARED and ROLLBACK TO before their answers.
 
+The question to a paused holder's node waits until it is evicted: with a pause of 0.7 s, NOWAIT took 0.7 s. A time limit was rejected. A holder that has ended answers by its
+release alone, so silence can't tell it from an open one, and the wrong answer would be back whenever a release or a sync is slow.
+
 **Test.** `lock_ends.rs` in the cluster tests.
 
 **Cost.** Two more round trips for a row that is found busy. NOWAIT and SKIP LOCKED may wait for a sync. COMMIT and ROLLBACK wait for a paused owner until it is evicted, for 30 seconds at most.
