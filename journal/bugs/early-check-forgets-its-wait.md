@@ -8,5 +8,6 @@ The review of `69d893fa` found it, with `locks/child_with_a_trigger_accepts_anot
 
 **Fix.** A failure is put off only if it is still there when the checks are repeated at once. One that has gone with no write in between is final.
 If an earlier check of the same batch fails and is then mended, the later ones count as made after the wait.
+That guess was wrong, and [has been replaced](early-check-refuses-a-new-parent.md).
 
 **Test.** The scenario `together/replaced-parents-and-triggers.txt`. **Cost.** A batch of checks that fails early is made once more.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
 use tidepool_txn::{EngineError, LockMode, Locked, RowKey, Scanner, Transaction, View, WaitPolicy};
-use tidepool_types::{Context, Result, Value, sql_error};
+use tidepool_types::{Context, Result, SqlError, Value, sql_error};
 
 use crate::{Catalog, CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
 
@@ -260,14 +260,27 @@ impl CatalogSession {
         obligations: &[Obligation],
         context: &Context,
     ) -> Result<()> {
+        self.find_violation(transaction, obligations, context).await?.map_or(Ok(()), Err)
+    }
+
+    /// The first violation, which a later write may yet mend. Fails if another row has replaced a parent during
+    /// the wait for it, since a later check would take that row for the parent.
+    pub async fn find_violation(
+        &self,
+        transaction: &Transaction,
+        obligations: &[Obligation],
+        context: &Context,
+    ) -> Result<Option<SqlError>> {
         const LOCKS_AT_ONCE: usize = 1024;
         for batch in obligations.chunks(LOCKS_AT_ONCE) {
             let mut linked = smallvec::SmallVec::<[_; 4]>::new();
             for obligation in batch {
                 transaction.breathe().await?;
                 if let Cause::KeyTaken | Cause::KeyGivenUp = obligation.cause {
-                    Box::pin(self.check_unique(transaction, obligation, context)).await?;
-                    continue;
+                    match Box::pin(self.find_duplicate(transaction, obligation, context)).await? {
+                        None => continue,
+                        duplicate => return Ok(duplicate),
+                    }
                 }
                 let mut link =
                     Link::enter(self, transaction, obligation.child, obligation.key).await?;
@@ -282,7 +295,7 @@ impl CatalogSession {
                 {
                     let mut children = link.children(transaction, &obligation.reference);
                     match Box::pin(children.lock_next(LockMode::KeyShare)).await? {
-                        Some(_) => return Err(link.key().mixed_nulls(&link.child)),
+                        Some(_) => return Ok(Some(link.key().mixed_nulls(&link.child))),
                         None => continue,
                     }
                 }
@@ -316,31 +329,44 @@ impl CatalogSession {
                     Box::pin(find_childless(transaction, &linked)).await?.into_iter();
                 linked.retain(|_| is_childless.next() == Some(false));
             }
+            let mut violation = None;
             for (parent, link, obligation) in &linked {
-                if obligation.cause != Cause::ChildWritten
-                    || lost.contains(parent)
-                    || !view.require(parent).await?
+                let is_written = obligation.cause == Cause::ChildWritten;
+                let is_lost = lost.contains(parent);
+                let has_newer_row =
+                    || view.newer_version(parent).is_some_and(|it| it.row.is_some());
+                let may_be_replaced = || is_written && (is_lost || has_newer_row());
+                if violation.is_some() && !may_be_replaced()
+                    || is_written && !is_lost && view.require(parent).await?
                 {
-                    Box::pin(self.check_orphans(transaction, link, obligation, context)).await?;
+                    continue;
+                }
+                let is_replaced = may_be_replaced();
+                match Box::pin(self.find_orphan(transaction, link, obligation, context)).await? {
+                    Some(orphan) if is_replaced => return Err(orphan),
+                    orphan => violation = violation.or(orphan),
                 }
             }
+            if violation.is_some() {
+                return Ok(violation);
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
-    async fn check_unique(
+    async fn find_duplicate(
         &self,
         transaction: &Transaction,
         obligation: &Obligation,
         context: &Context,
-    ) -> Result<()> {
+    ) -> Result<Option<SqlError>> {
         let catalog = self.enter(transaction, &[obligation.child.table_lock()]).await?;
-        let Some(table) = catalog.table(obligation.child) else { return Ok(()) };
-        let Some(index) = table.index(obligation.key) else { return Ok(()) };
+        let Some(table) = catalog.table(obligation.child) else { return Ok(None) };
+        let Some(index) = table.index(obligation.key) else { return Ok(None) };
         let at = RowKey { tree: index.tree, key: index.key_from(&obligation.reference) };
         transaction.lock_newest(&at, LockMode::Update).await?;
         if obligation.cause == Cause::KeyGivenUp {
-            return Ok(());
+            return Ok(None);
         }
         let mut entries =
             transaction.latest_view().scan(at.tree, KeyRange::with_prefix(at.key), false);
@@ -351,7 +377,7 @@ impl CatalogSession {
             count += batch.len();
         }
         if count < 2 {
-            return Ok(());
+            return Ok(None);
         }
         let (name, columns) = (&index.name, index.part_texts(table));
         let values = crate::value_list(&obligation.reference, context);
@@ -362,21 +388,21 @@ impl CatalogSession {
         .with_detail(format!("Key ({columns})=({values}) already exists."))
         .with_table(catalog.name_of(table.schema), &table.name)
         .with_constraint(name);
-        Err(self.discreetly(table.id, error))
+        Ok(Some(self.discreetly(table.id, error)))
     }
 
-    async fn check_orphans(
+    async fn find_orphan(
         &self,
         transaction: &Transaction,
         link: &Link,
         obligation: &Obligation,
         context: &Context,
-    ) -> Result<()> {
+    ) -> Result<Option<SqlError>> {
         let Obligation { reference, cause, .. } = obligation;
         let parent = link.parent_row(reference);
         if *cause == Cause::ParentRemoved && transaction.latest_view().get(&parent).await?.is_some()
         {
-            return Ok(());
+            return Ok(None);
         }
         if *cause == Cause::ChildWritten
             && link
@@ -384,13 +410,13 @@ impl CatalogSession {
                 .require_past_new_index(transaction, &link.catalog, &link.parent, reference)
                 .await?
         {
-            return Ok(());
+            return Ok(None);
         }
         if link.children(transaction, reference).lock_next(LockMode::KeyShare).await?.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         let catalog = self.last_seen();
-        Err(match cause {
+        Ok(Some(match cause {
             Cause::ChildWritten => self.discreetly(
                 link.child.id,
                 link.key().missing_parent(&catalog, &link.child, reference, context),
@@ -399,7 +425,7 @@ impl CatalogSession {
                 link.key().parent,
                 link.key().still_referenced(&catalog, &link.child, reference, context),
             ),
-        })
+        }))
     }
 }
 

@@ -65,6 +65,7 @@ mod missing_stores;
 mod monitoring;
 mod moved_stores;
 mod moving;
+mod needless_refusals;
 mod newer_sql;
 mod notifications;
 mod online_ddl;

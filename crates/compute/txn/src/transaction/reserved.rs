@@ -19,7 +19,7 @@ impl View {
         let state = self.own_state();
         match state.wait_policies.iter().find(|it| it.0 == tree) {
             None => WaitPolicy::Wait,
-            Some(_) if state.was_lent => WaitPolicy::Fail,
+            Some(_) if self.is_borrowed => WaitPolicy::Fail,
             Some(&(_, policy)) => policy,
         }
     }
@@ -43,7 +43,12 @@ impl View {
             trees.iter().filter(|&&it| is_deferred(it) && self.transaction().has_touched(it))
         {
             self.transaction().observe(Source::Rows).await?;
-            Box::pin(self.lock_reserved(tree, &KeyRange::default())).await?;
+            // NOWAIT fails only once it comes to a busy row.
+            let policy = match self.policy_in(tree) {
+                WaitPolicy::Fail => WaitPolicy::Skip,
+                policy => policy,
+            };
+            Box::pin(self.lock_reserved_with(tree, &KeyRange::default(), policy)).await?;
         }
         Ok(())
     }
@@ -51,6 +56,15 @@ impl View {
     /// Reserved rows have no one value to read until they are locked. That value includes all that
     /// others have added by then, so it does not fit with the other rows of an older snapshot.
     pub(super) async fn lock_reserved(&self, tree: TreeId, range: &KeyRange) -> Result<()> {
+        self.lock_reserved_with(tree, range, self.policy_in(tree)).await
+    }
+
+    async fn lock_reserved_with(
+        &self,
+        tree: TreeId,
+        range: &KeyRange,
+        policy: WaitPolicy,
+    ) -> Result<()> {
         let step = self.step();
         let reserved: Vec<usize> = (self.transaction().state().buffer.range(tree, range))
             .filter(|(_, slot)| slot.is_increment() && slot.visible_at(step).is_some())
@@ -59,9 +73,7 @@ impl View {
         if !reserved.is_empty() {
             self.transaction().state().attempt.increment_habits.note_read(tree);
         }
-        self.transaction()
-            .lock_slots(&reserved, LockMode::NoKeyUpdate, self.policy_in(tree))
-            .await?;
+        self.transaction().lock_slots(&reserved, LockMode::NoKeyUpdate, policy).await?;
         let is_torn = || {
             let moment = self.moment();
             (self.transaction().state().buffer.range(tree, range))
@@ -71,6 +83,13 @@ impl View {
             return Ok(());
         }
         self.transaction().settle_guess().await?;
-        if is_torn() { Err(EngineError::ConcurrentUpdate) } else { Ok(()) }
+        match is_torn() {
+            false => Ok(()),
+            // The row was busy while the statement ran.
+            true if policy == WaitPolicy::Fail && !self.is_repeatable() => {
+                Err(EngineError::WouldWait)
+            }
+            true => Err(EngineError::ConcurrentUpdate),
+        }
     }
 }

@@ -16,6 +16,8 @@ use crate::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 pub struct View {
     transaction: Transaction,
     position: usize,
+    /// Whether this handle is another's than its statement's, such as a function's.
+    pub(super) is_borrowed: bool,
 }
 
 #[derive(Default)]
@@ -94,7 +96,7 @@ impl Transaction {
 
     fn view_at(&self, position: usize) -> View {
         self.state().views[position].handles += 1;
-        View { transaction: self.clone(), position }
+        View { transaction: self.clone(), position, is_borrowed: true }
     }
 
     /// Comes before anything that may wait, or read at a snapshot of its own. A STABLE function may
@@ -141,7 +143,8 @@ impl Transaction {
             Some(position) => state.views[position] = view,
             None => state.views.push(view),
         }
-        View { transaction: self.clone(), position: free.unwrap_or(state.views.len() - 1) }
+        let position = free.unwrap_or(state.views.len() - 1);
+        View { transaction: self.clone(), position, is_borrowed: false }
     }
 
     /// Above READ COMMITTED, takes the transaction's snapshot if it has none yet. Call it as each
@@ -578,7 +581,9 @@ impl View {
 
 impl Clone for View {
     fn clone(&self) -> View {
-        self.transaction.view_at(self.position)
+        let mut clone = self.transaction.view_at(self.position);
+        clone.is_borrowed = self.is_borrowed;
+        clone
     }
 }
 

@@ -18,7 +18,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{Cause, Obligation};
-use tidepool_txn::Source;
 use tidepool_types::{Result, SqlError, Value};
 
 use super::TableLayout;
@@ -234,17 +233,8 @@ impl Agenda {
     }
 
     async fn check_early(&self, host: &mut dyn Host) -> Result<()> {
-        let violation = match self.check_all(host).await {
-            Err(error) if error.constraint.is_some() => error,
-            outcome => return outcome,
-        };
-        // Only the statement's own writes may mend it. One that is gone without any was of a parent that another row
-        // has replaced during the wait.
-        host.transaction().observe(Source::Anything).await?;
-        match Box::pin(self.check_all(host)).await {
-            Err(again) if again == violation => self.check_only_in_turn(),
-            Err(other) if other.constraint.is_none() => return Err(other),
-            _ => return Err(violation),
+        if self.try_through(host, usize::MAX).await?.is_some() {
+            self.check_only_in_turn();
         }
         Ok(())
     }
@@ -254,6 +244,10 @@ impl Agenda {
     }
 
     async fn check_through(&self, host: &mut dyn Host, last: usize) -> Result<()> {
+        self.try_through(host, last).await?.map_or(Ok(()), Err)
+    }
+
+    async fn try_through(&self, host: &mut dyn Host, last: usize) -> Result<Option<SqlError>> {
         let mut checks = std::mem::take(&mut self.0.borrow_mut().checks);
         let outcome = checks.make_through(host, last).await;
         self.0.borrow_mut().checks = checks;

@@ -61,8 +61,8 @@ impl Checks {
         Ok(())
     }
 
-    /// Makes them up to the statement's `last`, and keeps a batch in which one fails.
-    pub async fn make_through(&mut self, host: &dyn Host, last: usize) -> Result<()> {
+    /// Makes them up to the statement's `last`, and keeps a batch in which one fails. Returns that violation, if it may be mended.
+    pub async fn make_through(&mut self, host: &dyn Host, last: usize) -> Result<Option<SqlError>> {
         while !self.have_passed_through(last) {
             if self.oldest.is_empty()
                 && let Some((file, extent)) = self.file.as_ref().zip(self.spilled.pop_front())
@@ -73,9 +73,13 @@ impl Checks {
             let next = if self.oldest.is_empty() { &mut self.newest } else { &mut self.oldest };
             let (session, count) = (host.catalog_session(), next.len().min(last - self.passed));
             assert!(count > 0, "a check that has not passed is in the queue");
-            session.check_references(host.transaction(), &next[..count], host.context()).await?;
+            let violation =
+                session.find_violation(host.transaction(), &next[..count], host.context()).await?;
+            if violation.is_some() {
+                return Ok(violation);
+            }
             self.passed += next.drain(..count).len();
         }
-        Ok(())
+        Ok(None)
     }
 }
