@@ -38,12 +38,20 @@
 - After a crash the control plane may stay without a leader. The simulator's stand-in for Raft does in `--seed 580 --stack full` of `e762a35b`.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The table lock of a bare Parse may outlast ROLLBACK TO. An enum variable may give 22P02 after ADD VALUE and COMMIT. A partition's trigger may be unable to pass NEW as its parent's row.
+- `RETURNING old.tableoid` through a view may show a partition to a role that can't read its key. With a stalled log, a timeout may fail an audited COMMIT.
+- A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.
+- After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
+- Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.
+- After two disks were both rolled back, a late witness's Raft log may conflict with the others'. The status says "Ready for `tidepool upgrade`" while the control plane is down.
+- In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. Not traced.
+- `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
+- A CACHE sequence may draw ahead of an earlier statement's wait. A waiting batch has entered its later statements' tables, which may give 40P01. The simulator does not exercise `txn/src/transaction/waits.rs`.
+- The scale of a numeric `power`, extreme `width_bucket`s, the quarter of a negative interval, and `to_char` with `TZ` or `PR` differ from PostgreSQL 18's. They may be 15's.
 
 ## Seen, and judged harmless
 
 - A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
   bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
-- `lastval()` answers after only a `setval`, where PostgreSQL fails.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
   A CHECK with such a list got 53200 at `--memory-mib 500`.
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.

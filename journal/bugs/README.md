@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
+Of 725: 698 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -42,6 +42,12 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A stored setting that no longer applied kept libpq from logging in](stale-setting-locked-a-role-out.md) | fixed |
 | promise | [Any role could watch other roles' loads, index builds and sessions](views-showed-other-roles-work.md) | fixed |
 
+## answers
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [Listeners on two nodes heard commits in different orders](listeners-hear-different-orders.md) | fixed |
+
 ## backups
 
 | Kind | Bug | Outcome |
@@ -65,6 +71,7 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
+| loss | [`promote` took over from a site that was still in use](promotion-beside-a-busy-first-site.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
 | loss | [Increments that also set long texts made a restore fail](restore-fails-on-increments-that-set-much.md) | fixed |
 | loss | [A restore went on in a cluster that was made anew](restore-goes-on-in-a-new-cluster.md) | fixed |
@@ -112,6 +119,7 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A restore timed out on a narrow link](restore-timed-out-on-a-narrow-link.md) | fixed |
 | promise | [Restored intents gave a needless 40001](restored-intents-keep-their-timestamps.md) | fixed |
 | promise | [A second `promote` ended every session](second-promote-ends-every-session.md) | fixed |
+| promise | [A sound backup of the last release was refused as incomplete](sound-backup-of-the-last-release-is-refused.md) | fixed |
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
 | promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
 | promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
@@ -139,6 +147,8 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Workers escaped timeouts, cancels and the memory guard](workers-escaped-timeouts-and-the-memory-guard.md) | fixed |
 | promise | [A big COPY into a table with a foreign key always deadlocked with the payments beside it](big-copy-deadlocks-with-payments.md) | fixed |
 | promise | [COPY checked a parent in another branch of its table too soon](copy-checked-a-parent-in-another-branch-too-soon.md) | fixed |
+| promise | [A COPY whose condition called a function missed a parent later in its file](copy-with-a-condition-misses-a-later-parent.md) | fixed |
+| promise | [A large COPY failed for an old row that had no parent](large-copy-checks-the-old-rows.md) | fixed |
 | promise | [A large write on an evicted node divided by zero](large-write-divided-by-zero-workers.md) | fixed |
 | promise | [A long COPY failed beside a cursor, or for a parent that came later](long-copy-refused-what-a-short-one-took.md) | fixed |
 | promise | [A plan that could not be sent to workers failed its statement](plan-that-could-not-be-sent-failed-the-statement.md) | fixed |
@@ -212,7 +222,7 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [DDL on any table could still cost a waiter its place in the queue](ddl-costs-a-waiter-its-place.md) | fixed |
 | promise | [`increments = deferred` went by the partition, and not by the named table](deferred-goes-by-the-partition.md) | fixed |
 | promise | [Transfers with deferred increments deadlocked after a node's death](deferred-increments-deadlock-in-a-rerun.md) | fixed |
-| promise | [An INSERT draws for its later rows before it waits for an earlier one](insert-draws-for-rows-ahead.md) | left |
+| promise | [An INSERT drew for its later rows before it waited for an earlier one](insert-draws-for-rows-ahead.md) | fixed |
 | promise | [A statement got 40001 for a row that it had never waited for](later-statement-is-blamed-for-a-wait.md) | fixed |
 | promise | [A listener on a node that was cut off stayed connected](listener-outlives-its-node.md) | fixed |
 | promise | [A lock stayed stronger than anyone needed](lock-has-nothing-to-go-back-to.md) | fixed |
@@ -326,14 +336,17 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [One huge intent made its page unwritable, and stopped all commits](huge-intent-stops-all-commits.md) | fixed |
 | stop | [After a mass delete, counting ten rows took minutes](mass-delete-makes-quadratic-detours.md) | fixed |
 | stop | [A queue of spilling transactions took longer to drain than the simulator allows](queue-of-spilling-transactions-drains-slowly.md) | left |
+| stop | [A row of 1 MB took 1.5 GB if it came after the 256th](row-257-is-copied-with-its-types.md) | fixed |
 | promise | [An INSERT waits for a mere lock on a row that a large transaction has just inserted](insert-waits-for-a-locked-new-row.md) | fixed |
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
 | promise | [A load indexed its first rows twice](load-indexed-its-first-rows-twice.md) | fixed |
 | promise | [NOWAIT and SKIP LOCKED waited behind a sweep that had no room in its log](nowait-waits-for-a-sweep-without-log-room.md) | fixed |
 | promise | [A transaction got 54000 if it widened rows that it had locked before it spilled](resident-rows-never-spill.md) | fixed |
+| promise | [RETURNING could not spill if a loop or a fetch size read it](returning-read-in-parts-cannot-spill.md) | fixed |
 | promise | [The planner's samples read a large transaction's intents as rows](samples-read-intents-as-rows.md) | fixed |
 | promise | [A transaction that spilled could get 40P01 with no deadlock](spilling-transaction-gets-a-needless-deadlock.md) | fixed |
 | promise | [The status said "limited by nothing" while no log was being trimmed](status-hides-a-stuck-log.md) | fixed |
+| promise | [A set of values of over 2 kB could not spill](subquery-of-wide-values-cannot-spill.md) | fixed |
 | promise | [A sweep rewrote any number of wide rows in one commit](sweep-of-wide-rows-is-too-large.md) | fixed |
 | promise | [An UPDATE of many wide rows got 54000](wide-rows-do-not-spill.md) | fixed |
 | promise | [Workers kept later rows locked after their pieces were taken back](workers-kept-later-rows-locked.md) | fixed |
@@ -343,6 +356,10 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
+| wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
+| wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
+| wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
+| wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
 
 ## moving
 
@@ -366,6 +383,7 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A call that had consumed a slot said "retry"](slot-is-consumed-by-a-call-that-says-retry.md) | fixed |
 | loss | [`go-back` succeeded with other rows after a migration](way-back-diverges-after-a-schema-change.md) | fixed |
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
+| security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
 | security | [Roles could change the target while an import followed](import-leaves-the-target-open.md) | fixed |
 | security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
@@ -405,28 +423,36 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A parallel restore of a dump failed, and left indexes invalid](parallel-restore-fails.md) | fixed |
 | wrong | [A publication's list of events met the net change](publish-list-meets-the-wrong-event.md) | fixed |
 | wrong | [The way back took a fee twice, or stopped at a policy](way-back-fires-triggers-again.md) | fixed |
+| stop | [A cutover kept the source closed for another database's load](cutover-waited-for-another-databases-load.md) | fixed |
 | stop | [A cutover waited without end for any open transaction](cutover-waits-for-any-open-transaction.md) | fixed |
 | stop | [A cutover found out too late that its way back could not work](cutover-was-not-rehearsed.md) | fixed |
 | stop | [`pg_dump` failed on a database with a range type over integers or text](dump-fails-on-a-range-of-integers.md) | fixed |
+| stop | [`go-back` failed beside a table that the cutover had left out](go-back-failed-beside-a-table-left-out.md) | fixed |
+| stop | [`go-back` waited for a reader with both sides closed, and lost an owner's column](go-back-mishandled-what-was-suspended.md) | fixed |
 | stop | [A return refused a column named json](go-back-refuses-a-column-named-json.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
 | stop | [Increments of a wide row exhausted one node after another](increments-of-a-wide-row-exhaust-every-node.md) | fixed |
 | stop | [A cutover or a return left both sides closed](moves-left-both-sides-closed.md) | fixed |
+| stop | [New partitions with a foreign key between them ended an import](new-partitions-were-attached-by-name.md) | fixed |
 | stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
+| stop | [A purge of wide rows overfilled the cache](purge-of-wide-rows-overfills-the-cache.md) | fixed |
 | stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
 | stop | [SET LOGGED after a rewrite stopped every slot](set-logged-leaves-a-gap.md) | fixed |
 | stop | [A subscriber stopped at an exclusion constraint](subscriber-stops-at-an-exclusion-constraint.md) | fixed |
-| stop | [After an upgrade, a TRUNCATE or rewrite from before it ended all slots](upgrade-ends-slots-at-an-old-note.md) | fixed |
 | stop | [The way back failed after the cutover if the target had a table of its own](way-back-fails-beside-another-table.md) | fixed |
 | promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
+| promise | [A dump was restored in the wrong order, or stopped at a range](dump-lacked-dependencies.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
 | promise | [An import that followed looked healthy while it missed a new partition](import-misses-new-partitions.md) | fixed |
 | promise | [An import refused a trigger's function that had a branch for each table](import-refuses-a-shared-trigger.md) | fixed |
 | promise | [One transaction that incremented many wide rows ended all slots](increments-of-many-wide-rows-end-all-slots.md) | fixed |
+| promise | [A dump of PostgreSQL 17 lost its grants](newer-dump-lost-its-grants.md) | fixed |
 | promise | [Loads and publications of unrelated tables deadlocked](unrelated-publications-deadlock.md) | fixed |
+| promise | [VACUUM FULL ended an import](vacuum-full-ended-an-import.md) | fixed |
+| promise | [The manual's way out stopped at the role `postgres`](way-out-stopped-at-role-postgres.md) | fixed |
 
 ## names
 
@@ -588,6 +614,27 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [Any recent moment could be imported as a snapshot](snapshot-imported-without-its-exporter.md) | fixed |
 | promise | [An open transaction counted as ended after ROLLBACK TO, and could not commit](transaction-id-lost-to-a-savepoint.md) | fixed |
 
+## stalls
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| stop | [A forwarded commit waited without bound](forwarded-commit-waits-without-bound.md) | fixed |
+| stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |
+| stop | [A node whose path passed only small packets was never evicted](node-passes-only-small-frames.md) | fixed |
+| stop | [Under overload, reports starved logins and commits](reports-starve-logins-and-commits.md) | fixed |
+| stop | [Sessions waited out the bound for the catalog one after another](sessions-wait-for-the-catalog-in-turn.md) | fixed |
+| stop | [Takers of a table lock starved its readers](table-lockers-starve-readers.md) | fixed |
+| promise | [Behind HAProxy, vanished clients kept their locks, and a demotion ended transactions](haproxy-breaks-two-promises.md) | fixed |
+| promise | [The holder of a lost advisory lock heard of it late](holder-of-an-advisory-lock-hears-late.md) | fixed |
+| promise | [On slow disks, one node's join ended every lease](join-on-slow-disks-ends-every-lease.md) | fixed |
+| promise | [A storm of logins cut off the superuser's](login-storm-cuts-off-the-superuser.md) | left |
+| promise | [A long `--checkpoint-seconds` stopped commits](long-checkpoint-lag-stops-commits.md) | fixed |
+| promise | [A node was demoted for its own exports](node-is-demoted-for-its-own-exports.md) | fixed |
+| promise | [A client whose machine had rebooted kept its locks](rebooted-client-keeps-its-locks.md) | fixed |
+| promise | [A sound node stayed on probation](sound-node-stays-on-probation.md) | fixed |
+| promise | [A timeout did not end a spill's or a slot's wait for the log](timeout-waits-for-a-slow-log.md) | fixed |
+| promise | [A large statement waited twice for a page](wait-for-a-page-outlasts-its-bound.md) | fixed |
+
 ## statements
 
 | Kind | Bug | Outcome |
@@ -621,6 +668,7 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
 | wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
+| wrong | [Fixes of the binder and of copied definitions brought five bugs](fixes-of-the-binder-brought-bugs.md) | fixed |
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
@@ -670,6 +718,7 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A SCROLL cursor ran its whole query when it was declared](scroll-cursor-ran-ahead.md) | fixed |
 | wrong | [Three fixes brought wrong answers of their own](second-fixes-of-guards-rows-and-key-shares.md) | fixed |
 | wrong | [A sequence gave out values again after ALTER SEQUENCE OWNED BY was rolled back](sequence-repeated-values-after-owned-by.md) | fixed |
+| wrong | [SET CONSTRAINTS did deferred work out of order](set-constraints-reorders-deferred-work.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
 | wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
@@ -715,9 +764,11 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A parent could not be altered while its child awaited a deferred check](parent-is-not-altered-before-a-deferred-check.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
-| promise | [A few statements that PostgreSQL turns down are run](statement-that-postgresql-turns-down.md) | left |
+| promise | [A second Execute of a RESET portal closed the connection](second-execute-of-a-reset-hangs-up.md) | fixed |
+| promise | [A few statements that PostgreSQL turns down were run](statement-that-postgresql-turns-down.md) | fixed |
 | promise | [A setting that is on or off took no prefix of those words](switch-took-no-prefix.md) | fixed |
 | promise | [Ninety unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
+| promise | [An upsert failed for a row that its condition leaves alone](upsert-checks-a-policy-before-its-condition.md) | fixed |
 | promise | [USING INDEX said that another table's index does not exist](using-index-of-another-table.md) | fixed |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
@@ -790,5 +841,5 @@ Of 684: 655 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The status counted a store that no node could reach](status-counts-a-cut-off-store.md) | fixed |
 | promise | [With several stores missing, the status named no step](status-names-no-step-for-a-lost-zone.md) | fixed |
 | promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
-| promise | [No timeout ends a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | left |
+| promise | [No timeout ended a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
