@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 725: 698 fixed, 9 refused, 5 left, 13 no bug.
+Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -180,6 +180,7 @@ Of 725: 698 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
 | wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
 | wrong | [A foreign key's check accepted another parent, if the child had a trigger](early-check-forgets-its-wait.md) | fixed |
+| wrong | [A foreign key's early check failed though the parent was there](early-check-refuses-a-new-parent.md) | fixed |
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
 | wrong | [A follower used an older function than its predecessor](follower-misses-ddl.md) | fixed |
 | wrong | [A foreign key's check ignored the holder that it had waited for](foreign-key-ignores-the-holder.md) | fixed |
@@ -199,6 +200,7 @@ Of 725: 698 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A transaction's locks ended one by one](locks-end-one-by-one.md) | fixed |
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
 | wrong | [A row's next holder was heard first](next-holder-notifies-first.md) | fixed |
+| wrong | [`now()` was before an earlier `clock_timestamp()` of its session](now-is-before-an-earlier-reading.md) | fixed |
 | wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
 | wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
 | wrong | [A batch that had spilled and was run again credited its accounts twice](rerun-in-midway-applies-spilled-writes-twice.md) | fixed |
@@ -238,6 +240,7 @@ Of 725: 698 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [A second deferred increment of a row deadlocked](second-deferred-increment.md) | fixed |
 | promise | [A transaction that had waited for a row got a needless "the snapshot is too old"](second-run-outlives-its-marks.md) | fixed |
 | promise | [A SERIALIZABLE reader failed if it had asked for its id](serializable-reader-with-an-id-fails.md) | fixed |
+| promise | [NOWAIT and SKIP LOCKED failed for a shared increment that they did not need](shared-increment-refuses-free-rows.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
 

@@ -79,11 +79,17 @@ fn every_operator_gives_the_serial_answer_from_workers() {
     assert_eq!(rows(&mut client, &unreached), ["18000"]);
 
     let policy = "CREATE ROLE clerk; GRANT SELECT ON moves TO clerk; ALTER TABLE moves ENABLE ROW LEVEL SECURITY;
-        CREATE POLICY own ON moves USING (owner % 2 = current_setting('app.half')::int AND current_user = 'clerk')";
+        CREATE POLICY own ON moves USING (owner % 2 = current_setting('app.half')::int AND current_user = 'clerk');
+        CREATE FUNCTION runner(bigint) RETURNS int STABLE PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN pg_backend_pid(); END'";
     rows(&mut client, policy);
     let odd = rows(&mut client, "SELECT count(*) FROM moves WHERE owner % 2 = 1");
     rows(&mut client, "SET ROLE clerk; SET app.half = 1");
-    assert!(workers_of(&mut client, "SELECT count(*) FROM moves") > 1);
+    // Under a policy, EXPLAIN does not say who has done the work.
+    let leader = rows(&mut client, "SELECT pg_backend_pid()").remove(0);
+    assert_eq!(
+        rows(&mut client, &format!("SELECT count(*) FROM moves WHERE runner(id) <> {leader}")),
+        odd
+    );
     assert_eq!(rows(&mut client, "SELECT count(*) FROM moves"), odd);
     assert_eq!(sqlstate(&mut client, total), "42501");
 }
