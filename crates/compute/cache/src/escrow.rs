@@ -53,6 +53,12 @@ fn bit(column: u16) -> u64 {
 impl Terms {
     /// The terms of an increment, unless it could not be made to `row` whatever is added to it.
     pub fn of(increment: &Increment, row: &[u8]) -> Option<Terms> {
+        let is_too_wide = |it: &Guard| matches!(it, Guard::NoWiderThan { .. }) && !it.holds(row);
+        Terms::of_admitted(increment, row).filter(|_| !increment.guards.iter().any(is_too_wide))
+    }
+
+    /// For an increment that has its reservation. It asks only what no overlapping increment can have changed.
+    pub fn of_admitted(increment: &Increment, row: &[u8]) -> Option<Terms> {
         let mut terms = Terms::default();
         let mut add = |column: u16, least: i128, most: i128| {
             let field = field(row, column)?;
@@ -80,7 +86,7 @@ impl Terms {
             match *guard {
                 Guard::AtLeast { column, units } => add(column, units, i128::MAX)?,
                 Guard::AtMost { column, units } => add(column, i128::MIN, units)?,
-                Guard::NoWiderThan { .. } => guard.holds(row).then_some(())?,
+                Guard::NoWiderThan { .. } => {}
                 // Nothing can be added to such a field, so it holds while the reservation does.
                 Guard::Equals { column, ref value } => {
                     let found = field(row, column).filter(|&found| Amount::of(found).is_none());

@@ -32,7 +32,8 @@ impl RowLocks {
             self.has_had_deleter |= holder.mode == LockMode::Delete;
             // A reservation whose terms can't be told is a plain lock, beside which nothing is reserved.
             if let Hold::Reservation { increment, is_exclusive } = hold
-                && let Some(terms) = leaf.newest(key).0.and_then(|row| Terms::of(increment, &row))
+                && let Some(terms) =
+                    leaf.newest(key).0.and_then(|row| Terms::of_admitted(increment, &row))
             {
                 let terms =
                     if planted!(pledge_reserves_nothing) { Terms::default() } else { terms };
