@@ -21,6 +21,7 @@ mod once;
 mod operator;
 mod overloads;
 mod partitions;
+mod replica_identity;
 mod returning;
 mod sample;
 mod scalar;

@@ -149,7 +149,6 @@ impl Binder<'_> {
         self.needs.writes_lasting |= !of.table.is_temporary();
         self.refuse_doubtful_rows(&of.table)?;
         let layout = Arc::new(self.layout(&of.table)?);
-        check_replica_identity(&layout, &action)?;
         let mut computed = Vec::new();
         for column in &mut columns {
             self.compute(column, &mut computed);
@@ -188,6 +187,7 @@ impl Binder<'_> {
             }
         }
         self.guard_write(&mut node, reads)?;
+        super::replica_identity::check(&node)?;
         Ok(Query { node: node.filtered(checks).projected(computed), columns })
     }
 
@@ -634,18 +634,4 @@ pub fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>>
 
 fn part_set_to_default() -> SqlError {
     SqlError::unsupported("setting part of a column to DEFAULT")
-}
-
-/// If only some partitions lack one, the statement fails as it comes to one of their rows.
-fn check_replica_identity(layout: &crate::TableLayout, action: &Action) -> Result<()> {
-    for part in action.parts() {
-        let event = match part {
-            Action::Delete => crate::Event::Delete,
-            _ if part.assignments().is_empty() => continue,
-            _ => crate::Event::Update,
-        };
-        let of_leaves = layout.leaves.values().map(|leaf| leaf.check_replica_identity(event));
-        of_leaves.reduce(Result::or).unwrap_or_else(|| layout.check_replica_identity(event))?;
-    }
-    Ok(())
 }

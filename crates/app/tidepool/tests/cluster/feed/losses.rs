@@ -204,6 +204,40 @@ fn an_increment_of_a_partition_needs_a_replica_identity() {
     }
 }
 
+/// The answers are PostgreSQL's.
+#[test]
+fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE root (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+         CREATE TABLE fit PARTITION OF root FOR VALUES IN (1); CREATE TABLE unfit PARTITION OF root FOR VALUES IN (2);
+         ALTER TABLE unfit REPLICA IDENTITY NOTHING; ALTER TABLE root REPLICA IDENTITY NOTHING;
+         CREATE PUBLICATION p FOR TABLE root WITH (publish_via_partition_root)",
+    );
+    for (sql, answer) in [
+        ("UPDATE root SET id = 1", "ERROR 55000"),
+        ("DELETE FROM root", "ERROR 55000"),
+        ("UPDATE root SET n = id WHERE n = 5", "ERROR 55000"),
+        ("UPDATE root SET n = 0 WHERE id = 1", "UPDATE 0"),
+        ("DELETE FROM root WHERE id < 2 OR id > 7", "DELETE 0"),
+        ("CREATE VIEW shown AS SELECT id AS number, n FROM root", "CREATE VIEW"),
+        ("UPDATE shown SET n = 0 WHERE number = 1", "UPDATE 0"),
+        ("ALTER TABLE unfit ADD CHECK (n > 5)", "ALTER TABLE"),
+        ("DELETE FROM root WHERE n = 5", "DELETE 0"),
+        ("DROP TABLE fit", "DROP TABLE"),
+        ("DELETE FROM root WHERE id = 2", "ERROR 55000"),
+        ("UPDATE root SET n = 0 WHERE false", "UPDATE 0"),
+        ("DELETE FROM root WHERE n > 0 AND 1 = 0", "DELETE 0"),
+        ("DELETE FROM unfit WHERE false", "ERROR 55000"),
+        ("DROP TABLE unfit", "DROP TABLE"),
+        ("DELETE FROM root", "DELETE 0"),
+    ] {
+        assert_eq!(client.query(sql).lines(), [answer], "{sql}");
+    }
+}
+
 #[test]
 fn a_new_slot_waits_for_the_writers_of_its_own_database() {
     let cluster = start("--nodes 3");
