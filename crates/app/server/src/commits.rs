@@ -14,6 +14,8 @@ use tidepool_node::{LoggedWrite, LoggedWrites};
 use crate::{Operator, ServerError, StoreLinks};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A smaller entry is not worth decoding twice.
+const LEAST_THINNED_BYTES: usize = 128 << 10;
 
 /// Entries of all logs, in no order.
 pub struct Logs {
@@ -68,6 +70,14 @@ impl Logs {
     }
 }
 
+/// Drops the feed's own commits as they arrive, since they may be a hundred times as large as the increments that they stand for.
+pub(crate) fn thinned(entry: Bytes) -> Bytes {
+    match entry.len() < LEAST_THINNED_BYTES {
+        true => entry,
+        false => LoggedWrites::leave_out(entry, |row| FeedKey::State.has(row)),
+    }
+}
+
 /// All untrimmed entries of a node that is no longer a member, read as in a recovery. A log that has been retired has none.
 async fn read_former(operator: &Operator, log: Incarnation) -> Result<Vec<Bytes>, ServerError> {
     let mut stores = StoreLinks::connect(operator);
@@ -77,7 +87,7 @@ async fn read_former(operator: &Operator, log: Incarnation) -> Result<Vec<Bytes>
         let next = match stores.next_event(PATIENCE).await? {
             StorageEvent::Sealed { .. } => Some(0),
             StorageEvent::LogRead { entries, next, .. } => {
-                all_entries.extend(entries);
+                all_entries.extend(entries.into_iter().map(thinned));
                 next
             }
             other => unreachable!("a reader of logs was told {other:?}"),

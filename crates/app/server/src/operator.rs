@@ -313,7 +313,7 @@ impl Operator {
             let entries: Vec<Bytes>;
             (entries, next) =
                 self.ask(member, Task::LoggedAfter(after, from), READ_PATIENCE).await?;
-            all.extend(entries);
+            all.extend(entries.into_iter().map(crate::commits::thinned));
         }
         Ok(all)
     }

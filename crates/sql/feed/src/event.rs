@@ -21,8 +21,11 @@ impl Event {
     pub fn all_in(block: &[u8]) -> Result<Vec<Event>> {
         let decode = |RecordedEvent { step, subject, body, incremented }| {
             let body = postcard::from_bytes(&body).map_err(|_| damaged())?;
-            let mut event = Event { step, table: subject, body };
-            incremented.map_or(Ok(()), |row| event.resolve(Some(&row))).map(|()| event)
+            let event = Event { step, table: subject, body };
+            match incremented {
+                Some(row) => event.resolved(Some(&row)),
+                None => Ok(event),
+            }
         };
         let recorded = EventBlock::from_row(block).and_then(|block| block.events());
         recorded.ok_or_else(damaged)?.into_iter().map(decode).collect()
@@ -34,12 +37,11 @@ impl Event {
     }
 
     /// Makes an update of an increment.
-    pub fn resolve(&mut self, found: Option<&Row>) -> Result<()> {
-        if let FeedEvent::Increment { old, new, .. } = &self.body {
-            let old = old.as_ref().map(|old| edited(found, old)).transpose()?;
-            self.body = FeedEvent::Update { old, new: edited(found, new)? };
-        }
-        Ok(())
+    pub fn resolved(&self, found: Option<&Row>) -> Result<Event> {
+        let FeedEvent::Increment { old, new, .. } = &self.body else { return Err(damaged()) };
+        let old = old.as_ref().map(|old| edited(found, old)).transpose()?;
+        let body = FeedEvent::Update { old, new: edited(found, new)? };
+        Ok(Event { step: self.step, table: self.table.clone(), body })
     }
 
     /// Its tables are given by their descriptions.

@@ -320,6 +320,25 @@ impl LoggedWrites {
         LoggedWrites { rest: entry, ..LoggedWrites::default() }
     }
 
+    /// The entry without the records whose first write is to such a row. What is unreadable stays.
+    pub fn leave_out(entry: Bytes, is_unwanted: impl Fn(&RowKey) -> bool) -> Bytes {
+        let (mut writes, mut kept) = (LoggedWrites::of(entry.clone()), Vec::new());
+        let (mut start, mut copied, mut is_left_out) = (0, 0, None);
+        while let Some(Ok(write)) = writes.next() {
+            is_left_out.get_or_insert_with(|| is_unwanted(&write.row));
+            if writes.record.2 == 0 {
+                let end = entry.len() - writes.rest.len();
+                if is_left_out.take() == Some(true) {
+                    kept.push(&entry[copied..start]);
+                    copied = end;
+                }
+                start = end;
+            }
+        }
+        kept.push(&entry[copied..]);
+        if copied == 0 { entry } else { kept.concat().into() }
+    }
+
     fn take<T: serde::de::DeserializeOwned>(&mut self) -> postcard::Result<T> {
         let (value, rest) = postcard::take_from_bytes(&self.rest)?;
         self.rest.advance(self.rest.len() - rest.len());
@@ -357,6 +376,28 @@ mod tests {
                 LoggedWrites::of(damaged).for_each(drop);
             }
         });
+    }
+
+    #[test]
+    fn records_are_left_out_whole_and_by_their_first_write() {
+        let entry = |records: &[&[u8]]| {
+            let write = |&key: &u8| Write {
+                row: RowKey { tree: tidepool_base::TreeId::FEED, key: [key][..].into() },
+                change: Change::Delete,
+                claim: tidepool_protocol::Premise::Any,
+            };
+            let mut bytes = Vec::new();
+            for keys in records {
+                let writes = Vec::from_iter(keys.iter().map(write));
+                encode_record(Timestamp::ZERO, TransactionId::default(), &writes, &mut bytes);
+            }
+            Bytes::from(bytes)
+        };
+        let thinned = |entry| LoggedWrites::leave_out(entry, |row| row.key[0] == b'x');
+        assert_eq!(thinned(entry(&[b"xa", b"bx", b"x", b"xc", b"d"])), entry(&[b"bx", b"d"]));
+        assert_eq!(thinned(entry(&[b"a", b"b"])), entry(&[b"a", b"b"]));
+        let cut = |entry: Bytes| entry.slice(..entry.len() - 1);
+        assert_eq!(thinned(cut(entry(&[b"x", b"ab"]))), cut(entry(&[b"ab"])));
     }
 
     #[test]

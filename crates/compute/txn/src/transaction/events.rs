@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! key   = first step, and for a block that is spilled its writer (8 bytes each)
-//! row   = length, is it compressed, event*
+//! row   = length, length of its subjects, is it compressed, event*
 //! event = step (null | subject | number of an earlier subject) body (null | incremented row)
 //! ```
 
@@ -20,7 +20,11 @@ use super::{Increments, Result, Transaction};
 use crate::intent::{Step, WriterId};
 use crate::{LockMode, Premise, RowKey, Write};
 
+/// Without its subjects, or many of them would leave room for only one event each.
 const BLOCK_BYTES: usize = 256 << 10;
+const MOST_SUBJECT_BYTES: usize = 8 << 20;
+/// How far a block may reach that lies among spilled ones.
+const LATE_BLOCK_STEPS: Step = 256;
 const LEAST_COMPRESSED_BYTES: usize = 8 << 10;
 const FASTEST_COMPRESSION: i32 = 1;
 /// The feed makes a whole row of each increment, which takes only a few bytes of the log. A wider row is logged, or nothing
@@ -145,8 +149,11 @@ impl Events {
             (std::mem::take(&mut self.ready), std::mem::take(&mut self.resolved));
         self.bytes -=
             ready.iter().chain(resolved.values()).map(|it| it.size_bytes()).sum::<usize>();
-        // A reader keeps all blocks whose steps overlap. So an event that lies among spilled ones is a block by itself.
-        let late = resolved.range(..through).flat_map(|it| blocks([it.1], Some(writer)));
+        // A reader keeps all blocks whose steps overlap. So those that lie among spilled ones are short.
+        let late = Vec::from_iter(resolved.range(..through).map(|it| it.1));
+        let late = late
+            .chunk_by(|one, next| one.step / LATE_BLOCK_STEPS == next.step / LATE_BLOCK_STEPS)
+            .flat_map(|near| blocks(near.iter().copied(), Some(writer)));
         let recent = resolved.range(through..).map(|it| it.1);
         late.chain(blocks(ready.iter().chain(recent), Some(writer))).collect()
     }
@@ -161,32 +168,40 @@ fn blocks<'a>(
     let (mut events, mut all) = (events.into_iter().peekable(), Vec::new());
     while let Some(first) = events.peek().map(|event| event.step) {
         let (mut contents, mut subjects) = (Row::with_capacity(1024), FxHashMap::default());
-        while let Some(event) = events.next_if(|_| contents.len() < BLOCK_BYTES) {
+        let mut subject_bytes = 0;
+        while contents.len() - subject_bytes < BLOCK_BYTES
+            && subject_bytes < MOST_SUBJECT_BYTES
+            && let Some(event) = events.next()
+        {
             contents.push(Field::Integer(event.step as i64));
             contents.push(event.subject.as_ref().map_or(Field::Null, |subject| {
                 let next = subjects.len() as i64;
                 match *subjects.entry(subject.as_ptr()).or_insert(next) {
                     number if number < next => Field::Integer(number),
-                    _ => Field::Bytes(subject),
+                    _ => {
+                        subject_bytes += subject.len();
+                        Field::Bytes(subject)
+                    }
                 }
             }));
             contents.push(Field::Bytes(&event.body));
             contents.push(event.incremented.as_deref().map_or(Field::Null, Field::Bytes));
         }
-        all.push(block(first, writer, &contents));
+        all.push(block(first, writer, &contents, subject_bytes));
     }
     all
 }
 
 pub(super) fn empty_block() -> Write {
-    block(Step::MAX, None, &[])
+    block(Step::MAX, None, &[], 0)
 }
 
-fn block(first: Step, writer: Option<WriterId>, contents: &[u8]) -> Write {
+fn block(first: Step, writer: Option<WriterId>, contents: &[u8], subject_bytes: usize) -> Write {
     let compress = || zstd::bulk::compress(contents, FASTEST_COMPRESSION).ok();
     let compressed = (contents.len() >= LEAST_COMPRESSED_BYTES).then(compress).flatten();
     let row = Row::from_iter([
         Field::Integer(contents.len() as i64),
+        Field::Integer(subject_bytes as i64),
         Field::Integer(compressed.is_some().into()),
         Field::Bytes(compressed.as_deref().unwrap_or(contents)),
     ]);
@@ -201,8 +216,10 @@ fn block(first: Step, writer: Option<WriterId>, contents: &[u8]) -> Write {
 
 /// The row of a logged block.
 pub struct EventBlock<'a> {
-    /// Before compression. It is more than the number of its events.
+    /// Before compression.
     pub length: usize,
+    /// The same without its subjects. It is more than the number of its events.
+    pub event_bytes: usize,
     is_compressed: bool,
     contents: &'a [u8],
 }
@@ -216,12 +233,14 @@ impl<'a> EventBlock<'a> {
 
     pub fn from_row(row: &'a [u8]) -> Option<EventBlock<'a>> {
         let mut fields = Fields::of(row);
-        match (fields.next()?, fields.next()?, fields.next()?) {
-            (Field::Integer(length), Field::Integer(flag), Field::Bytes(contents)) => {
-                Some(EventBlock { length: length as usize, is_compressed: flag != 0, contents })
-            }
+        let mut number = || match fields.next()? {
+            Field::Integer(number) => usize::try_from(number).ok(),
             _ => None,
-        }
+        };
+        let (length, subject_bytes, is_compressed) = (number()?, number()?, number()? != 0);
+        let Field::Bytes(contents) = fields.next()? else { return None };
+        let event_bytes = length.checked_sub(subject_bytes)?;
+        Some(EventBlock { length, event_bytes, is_compressed, contents })
     }
 
     /// In order. `None` if it is damaged.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use tidepool_base::{Change, Field, Row, Timestamp, TreeId};
@@ -13,7 +14,7 @@ use tidepool_txn::intent::{Intent, Step, Undone, WriterId};
 use tidepool_txn::{EngineError, EventBlock, RowKey};
 use tidepool_types::Result;
 
-use super::{Cluster, LoggedChange, Parcel};
+use super::{Cluster, LoggedChange, MOST_UNSTORED_BYTES, Parcel};
 use crate::Lsn;
 use crate::record::{Begin, Bytes, Chunk, Entry, LEAST_WIDTH, Record, append, compress, damaged};
 use crate::segments::{Segment, Spill};
@@ -28,11 +29,14 @@ const PARCEL_BYTES: usize = 1 << 20;
 pub(super) struct Output {
     pub state: FeedState,
     position: Lsn,
-    /// The last, as it is stored.
+    /// From the last transaction's beginning to its commit.
+    transaction: Range<Lsn>,
+    /// The last, with the chunks that are stored. Its end is where the stored state has it.
     segment: Option<Segment>,
     spills: BTreeMap<WriterId, Spill>,
     chunk: OpenChunk,
     unstored_bytes: usize,
+    bytes_sent_ahead: usize,
     /// These four are not stored yet.
     chunks: Vec<Row>,
     announcements: Vec<(RowKey, Change)>,
@@ -60,11 +64,13 @@ impl Output {
         let open = spills.into_iter().filter(|it| is_current(it.since) && it.until.is_none());
         Output {
             position: Lsn::at(state.length),
+            transaction: Range::default(),
             segment: segments.pop().filter(|last| is_current(last.start)),
             spills: open.map(|it| (it.writer, it)).collect(),
             state,
             chunk: OpenChunk::default(),
             unstored_bytes: 0,
+            bytes_sent_ahead: 0,
             chunks: Vec::new(),
             announcements: Vec::new(),
             spilled_chunks: Vec::new(),
@@ -85,26 +91,34 @@ impl Output {
         if records.is_empty() {
             return;
         }
-        let (began, width) =
-            (self.position, LEAST_WIDTH + records.iter().map(Record::width).sum::<u64>());
-        let begin = Record::Begin(Begin { timestamp, time, width });
-        for record in [begin].into_iter().chain(records).chain([Record::Commit]) {
-            let OpenChunk { start, restart, tables, numbers, records } = &mut self.chunk;
-            if records.is_empty() {
-                (*start, *restart) = (self.position, began);
-            }
-            self.position.0 += record.width();
-            let number = |table: &[u8]| {
-                numbers.get(table).copied().unwrap_or_else(|| {
-                    append(&Bytes(table), tables);
-                    numbers.insert(table.to_vec(), numbers.len() as u32);
-                    numbers.len() as u32 - 1
-                })
-            };
-            append(&record.map_tables(number), records);
-            if records.len() + tables.len() >= CHUNK_BYTES {
-                self.close_chunk();
-            }
+        self.begin(timestamp, time, records.iter().map(Record::width).sum());
+        records.into_iter().chain([Record::Commit]).for_each(|record| self.add(record));
+    }
+
+    /// Records of just this width must follow, and then [`Record::Commit`].
+    pub fn begin(&mut self, timestamp: Timestamp, time: i64, width: u64) {
+        let width = LEAST_WIDTH + width;
+        self.transaction = self.position..Lsn(self.position.0 + width);
+        self.add(Record::Begin(Begin { timestamp, time, width }));
+    }
+
+    pub fn add(&mut self, record: Record<'_, &[u8]>) {
+        assert_eq!(matches!(record, Record::Commit), self.position == self.transaction.end);
+        let OpenChunk { start, restart, tables, numbers, records } = &mut self.chunk;
+        if records.is_empty() {
+            (*start, *restart) = (self.position, self.transaction.start);
+        }
+        self.position.0 += record.width();
+        let number = |table: &[u8]| {
+            numbers.get(table).copied().unwrap_or_else(|| {
+                append(&Bytes(table), tables);
+                numbers.insert(table.to_vec(), numbers.len() as u32);
+                numbers.len() as u32 - 1
+            })
+        };
+        append(&record.map_tables(number), records);
+        if records.len() + tables.len() >= CHUNK_BYTES {
+            self.close_chunk();
         }
     }
 
@@ -144,7 +158,7 @@ impl Output {
     ) -> Result<()> {
         self.open_spill(cluster, writer)?;
         let spill = self.spills.get_mut(&writer).expect("it was just made");
-        let length = EventBlock::from_row(block).ok_or_else(damaged)?.length;
+        let length = EventBlock::from_row(block).ok_or_else(damaged)?.event_bytes;
         spill.parts.entry(TreeId::EVENTS).or_default().bytes += length as u64;
         spill.stored_bytes += block.len() as u64;
         self.unstored_bytes += block.len();
@@ -220,7 +234,36 @@ impl Output {
     /// Stores all that has been added, which is every commit through this one.
     pub async fn store(&mut self, cluster: &impl Cluster, through: Timestamp) -> Result<()> {
         self.close_chunk();
-        self.unstored_bytes = 0;
+        (self.unstored_bytes, self.bytes_sent_ahead) = (0, 0);
+        let mut changes = self.store_all_but_last_parcel(cluster).await?;
+        if self.position.length() > self.state.length {
+            let segment = self.segment.as_mut().expect("it has the new chunks");
+            segment.end = self.position;
+            changes.insert(Segment::key(segment.start), Change::Put(segment.to_row()));
+        }
+        changes.append(&mut self.conclusions);
+        let state = FeedState {
+            through: Some(through),
+            length: self.position.length(),
+            ..self.state.clone()
+        };
+        self.commit(cluster, state, changes).await
+    }
+
+    /// Sends chunks ahead, if there are many. They count as unstored, since no reader sees them before [`Self::store`].
+    pub async fn make_room(&mut self, cluster: &impl Cluster) -> Result<()> {
+        if self.unstored_bytes - self.bytes_sent_ahead <= MOST_UNSTORED_BYTES {
+            return Ok(());
+        }
+        self.bytes_sent_ahead = self.unstored_bytes;
+        let changes = self.store_all_but_last_parcel(cluster).await?;
+        self.commit(cluster, self.state.clone(), changes).await
+    }
+
+    async fn store_all_but_last_parcel(
+        &mut self,
+        cluster: &impl Cluster,
+    ) -> Result<BTreeMap<RowKey, Change>> {
         let mut chunks = std::mem::take(&mut self.spilled_chunks);
         if !self.chunks.is_empty() {
             let mut segment = self.growing_segment(cluster)?;
@@ -229,8 +272,6 @@ impl Output {
                 chunks.push((segment.chunk_key(segment.chunks), Change::Put(row)));
                 segment.chunks += 1;
             }
-            segment.end = self.position;
-            self.conclusions.insert(Segment::key(segment.start), Change::Put(segment.to_row()));
             self.segment = Some(segment);
         }
         let (mut changes, mut bytes) = (BTreeMap::from_iter(self.announcements.drain(..)), 0);
@@ -242,13 +283,7 @@ impl Output {
             bytes += size_bytes(&chunk);
             changes.insert(row, chunk);
         }
-        changes.append(&mut self.conclusions);
-        let state = FeedState {
-            through: Some(through),
-            length: self.position.length(),
-            ..self.state.clone()
-        };
-        self.commit(cluster, state, changes).await
+        Ok(changes)
     }
 
     fn growing_segment(&mut self, cluster: &impl Cluster) -> Result<Segment> {

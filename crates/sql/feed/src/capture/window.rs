@@ -1,6 +1,7 @@
 //! Turning a *window* of commits into records: as many as one reading of their incremented rows serves.
 //!
 //! Each such row is read once, as of just before the first commit, and the writes are then made to that copy in turn.
+//! A commit whose rows don't fit in memory is gone through twice: for its width, which comes first in the stream, and for its records.
 
 use std::borrow::Cow;
 
@@ -41,11 +42,11 @@ impl Capture {
         let (mut commits, mut copies, mut taken) =
             (self.first_window(rest)?.into_iter(), Copies::default(), 0);
         while let Some(mut commit) = commits.next() {
-            copies.resolve(cluster, &mut commit, commits.as_slice()).await?;
-            self.take_commit(cluster, &commit)?;
+            let width = copies.measure(cluster, &mut commit, commits.as_slice()).await?;
+            self.take_commit(cluster, &commit, width, &mut copies).await?;
+            copies.pass(&commit)?;
             taken += commit.writes.len();
-            if self.output.unstored_bytes() > MOST_UNSTORED_BYTES || copies.read_bytes > MOST_BYTES
-            {
+            if self.output.unstored_bytes() > MOST_UNSTORED_BYTES {
                 break;
             }
         }
@@ -72,7 +73,13 @@ impl Capture {
         Ok(commits)
     }
 
-    fn take_commit(&mut self, cluster: &impl Cluster, commit: &Commit<'_>) -> Result<()> {
+    async fn take_commit(
+        &mut self,
+        cluster: &impl Cluster,
+        commit: &Commit<'_>,
+        events_width: u64,
+        copies: &mut Copies<'_>,
+    ) -> Result<()> {
         self.tables.follow(commit.writes, &[])?;
         for (key, block) in blocks_in(commit.writes) {
             if let Some((first, writer)) = EventBlock::spilled_at(key) {
@@ -80,21 +87,37 @@ impl Capture {
             }
         }
         let ended = self.output.take_ended_spill(commit.writes);
-        let (mut records, mut played) = (Vec::with_capacity(commit.events.len()), 0);
-        let spilled_bytes = ended.as_ref().and_then(|(spill, undone)| {
-            let part =
-                spill.parts.get(&TreeId::EVENTS).filter(|_| *undone != Undone::everything())?;
-            records.push(Record::Recording { tree: spill.tree, undone: undone.clone() });
-            Some(part.bytes)
-        });
+        let (recording, spilled_bytes) = ended
+            .as_ref()
+            .and_then(|(spill, undone)| {
+                let part =
+                    spill.parts.get(&TreeId::EVENTS).filter(|_| *undone != Undone::everything())?;
+                Some((Record::Recording { tree: spill.tree, undone: undone.clone() }, part.bytes))
+            })
+            .unzip();
         // What a large transaction has left for its commit are increments, from before it dealt out any steps to workers.
-        for event in &commit.events {
-            let width = event.step - std::mem::replace(&mut played, event.step);
-            records.extend(spilled_bytes.map(|_| Record::Play { below: event.step, width }));
-            records.push(event.to_record()?);
+        let play_before = |number: usize| {
+            let played = commit.events[..number].last().map_or(0, |event| event.step);
+            spilled_bytes.map(|width| match commit.events.get(number) {
+                Some(event) => Record::Play { below: event.step, width: event.step - played },
+                None => Record::Play { below: Step::MAX, width },
+            })
+        };
+        let count = commit.events.len();
+        if count > 0 || recording.is_some() {
+            let plays = (0..=count).filter_map(play_before).map(|play| play.width());
+            let width =
+                events_width + recording.iter().map(Record::width).chain(plays).sum::<u64>();
+            self.output.begin(commit.writes[0].0, cluster.now(), width);
+            recording.into_iter().chain(play_before(0)).for_each(|it| self.output.add(it));
+            for (number, event) in commit.events.iter().enumerate() {
+                let update = copies.resolve(cluster, commit, number, &[]).await?;
+                self.output.add(update.as_ref().unwrap_or(event).to_record()?);
+                play_before(number + 1).into_iter().for_each(|it| self.output.add(it));
+                self.output.make_room(cluster).await?;
+            }
+            self.output.add(Record::Commit);
         }
-        records.extend(spilled_bytes.map(|width| Record::Play { below: Step::MAX, width }));
-        self.output.add_transaction(commit.writes[0].0, cluster.now(), records);
         if let Some((spill, _)) = ended {
             self.output.finish_spill(spill, spilled_bytes.is_some());
         }
@@ -111,23 +134,41 @@ fn blocks_in(writes: &[LoggedChange]) -> impl Iterator<Item = (&[u8], &Row)> {
 }
 
 impl<'a> Copies<'a> {
-    /// Gives the commit's increments their rows, and moves on past it.
+    /// The width of the commit's events. Its first increments keep their rows.
+    async fn measure(
+        &mut self,
+        cluster: &impl Cluster,
+        commit: &mut Commit<'_>,
+        later: &[Commit<'_>],
+    ) -> Result<u64> {
+        let mut width = 0;
+        for number in 0..commit.events.len() {
+            let update = self.resolve(cluster, commit, number, later).await?;
+            width += update.as_ref().unwrap_or(&commit.events[number]).to_record()?.width();
+            if let Some(update) = update.filter(|_| width <= MOST_BYTES as u64) {
+                commit.events[number] = update;
+            }
+        }
+        Ok(width)
+    }
+
+    /// The update that one of the commit's events stands for, if that is an increment.
     async fn resolve(
         &mut self,
         cluster: &impl Cluster,
-        commit: &mut Commit<'a>,
-        later: &[Commit<'a>],
-    ) -> Result<()> {
-        for number in 0..commit.events.len() {
-            let Some(at) = commit.events[number].awaited_row() else { continue };
-            if !self.rows.contains_key(at) {
-                let rest =
-                    commit.events[number..].iter().chain(later.iter().flat_map(|it| &it.events));
-                self.read(cluster, rest, commit.writes[0].0.previous()).await?;
-            }
-            let old = self.rows[at].as_deref();
-            commit.events[number].resolve(old)?;
+        commit: &Commit<'_>,
+        number: usize,
+        later: &[Commit<'_>],
+    ) -> Result<Option<Event>> {
+        let Some(at) = commit.events[number].awaited_row() else { return Ok(None) };
+        if !self.rows.contains_key(at) {
+            let rest = commit.events[number..].iter().chain(later.iter().flat_map(|it| &it.events));
+            self.read(cluster, rest.take(MOST_EVENTS), commit.writes[0].0.previous()).await?;
         }
+        commit.events[number].resolved(self.rows[at].as_deref()).map(Some)
+    }
+
+    fn pass(&mut self, commit: &Commit<'a>) -> Result<()> {
         for (_, at, change) in commit.writes {
             let Some(row) = self.rows.get_mut(at) else { continue };
             match change {
@@ -147,6 +188,9 @@ impl<'a> Copies<'a> {
         events: impl Iterator<Item = &Event>,
         snapshot: Timestamp,
     ) -> Result<()> {
+        if self.read_bytes > MOST_BYTES {
+            *self = Copies::default();
+        }
         let mut asked = rustc_hash::FxHashSet::default();
         let is_new = |at: &&RowKey| !self.rows.contains_key(*at);
         let keys = events.filter_map(Event::awaited_row).filter(is_new);
