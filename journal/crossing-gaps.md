@@ -14,7 +14,13 @@ A full stop, a power cut or 35 s without the backup [ended a standby for good](b
 The first plan wrote every difference as an intent. But the first site's own large transactions have intents on the standby, and their outcomes come in the same last turn.
 Of two intents on a key, the one that is resolved first wins. So such keys are written in the last turn itself.
 
+## Without the old folder
+
+A clone has its original's id, and only the old folder's last note told their backups apart. Going by the id alone would let a wrong `--from` replace the standby's commits with a clone's.
+Asking the base for a note from after the standby's position is safe, but an idle site commits none. So each turn keeps its segment's note, and the base must have that.
+
 ## What remains
 
 - The moments within a gap can't be restored. A backup that is away while a log fills still leaves one.
 - The last turn takes at most 128 MiB: the changed definitions, and the rows that a large transaction across the gap wrote and another then changed. Beyond that the standby says so, and stays as it is.
+- A standby that has applied no segment since it was filled, crossed or upgraded has kept no note. If its folder is gone and had no later note, it stays as it is.

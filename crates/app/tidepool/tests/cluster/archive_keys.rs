@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
-use tidepool_testbed::{Background, Cluster, fail, rows, succeed};
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
 use crate::archives::{clone_of, stop};
 use crate::start;
@@ -62,4 +62,20 @@ fn a_backup_without_the_key_hides_none_that_goes_further() {
 
     assert!(fail(&mut with_key(&cluster, VERIFY, site, None)).contains("needs its --key-file"));
     succeed(&mut with_key(&cluster, VERIFY, site, key));
+}
+
+#[test]
+fn a_standby_that_lacks_segments_of_the_old_key_goes_on_with_the_new_one() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let standby = |key| with_key(&second, &["standby", "--from"], first.scratch(), Some(key));
+    let backup = running(with_key(&first, FOLLOW, first.scratch(), Some("o")));
+    drop(running(standby("o")));
+    stop(backup);
+    rows(&mut first.connect(0), "CREATE TABLE payments AS SELECT 1");
+    stop(running(with_key(&first, FOLLOW, first.scratch(), Some("n"))));
+
+    assert!(fail(&mut standby("w")).contains("has another key"));
+    let (_standby, reader) = (running(standby("n")), &mut second.connect(0));
+    eventually("it has crossed", || reader.simple_query("TABLE payments").is_ok());
+    assert_eq!(rows(reader, "TABLE payments"), ["1"]);
 }

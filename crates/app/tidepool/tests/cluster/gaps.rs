@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use tidepool_testbed::{Background, Cluster, eventually, rows, sqlstate, succeed};
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
 
-use crate::archives::{followed, stop};
+use crate::archives::{clone_of, followed, stop};
 use crate::backups::{files, restore};
 use crate::standby::eventually_has;
 use crate::start;
@@ -161,4 +161,69 @@ fn all_nodes_can_restart_in_turn_between_two_segments() {
     stop(followed(&cluster, &archive));
     assert_eq!(files(&archive).len(), 1);
     assert_eq!(rows(&mut restore(&archive, &[]).connect(0), "TABLE payments").len(), 3);
+}
+
+#[test]
+fn without_its_old_series_a_standby_crosses_only_to_one_with_all_its_commits() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let [archive, clones] = ["archive", "clones"].map(|name| first.scratch().join(name));
+    let clone = clone_of(&first);
+    rows(&mut first.connect(0), "CREATE TABLE payments AS SELECT 1");
+    stop(followed(&first, &archive));
+    let (backup, standby) = (followed(&first, &archive), standing_by(&second, &archive));
+    rows(&mut first.connect(0), "INSERT INTO payments VALUES (2)");
+    stop(backup);
+    let total = "SELECT sum(amount) FROM payments AS _ (amount)";
+    eventually("it follows", || rows(&mut second.connect(0), total) == ["3"]);
+    drop(standby);
+
+    // A full stop takes the clone's timestamps past the standby's.
+    full_stop(&clone, followed(&clone, &clones));
+    stop(followed(&clone, &clones));
+    let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&clones));
+    assert!(refusal.contains("has a gap") && refusal.contains("the right place"), "{refusal}");
+
+    std::fs::remove_dir_all(&files(&archive)[0]).unwrap();
+    rows(&mut first.connect(0), "INSERT INTO payments VALUES (4)");
+    stop(followed(&first, &archive));
+    drop(standing_by(&second, &archive));
+    succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert_eq!(rows(&mut second.connect(0), total), ["7"]);
+}
+
+#[test]
+fn a_standby_takes_the_rest_of_a_segment_that_was_written_anew() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, teller) = (first.scratch().join("archive"), &mut first.connect(0));
+    rows(
+        teller,
+        "CREATE TABLE fees (id int PRIMARY KEY, total int); INSERT INTO fees VALUES (1, 0)",
+    );
+    let backup = followed(&first, &archive);
+    let segments = || files(&files(&archive)[0].join("log"));
+    let of_base = segments().len();
+    eventually("there are more", || segments().len() > of_base);
+    rows(teller, "UPDATE fees SET total = total + 1 WHERE id = 1");
+    stop(backup);
+    drop(standing_by(&second, &archive));
+    std::fs::remove_file(segments().last().unwrap()).unwrap();
+    rows(teller, "UPDATE fees SET total = total + 10 WHERE id = 1");
+    stop(followed(&first, &archive));
+    succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert_eq!(rows(&mut second.connect(0), "SELECT total FROM fees"), ["11"]);
+}
+
+#[test]
+fn a_promotion_needs_consent_while_commits_reach_a_new_series() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = first.scratch().join("archive");
+    let backup = followed(&first, &archive);
+    drop(standing_by(&second, &archive));
+    full_stop(&first, backup);
+    let (_backup, mut teller) = (followed(&first, &archive), first.connect(0));
+    rows(&mut teller, "CREATE TABLE payments (id int)");
+    let payment = "INSERT INTO payments VALUES (1); SELECT pg_sleep(0.02)";
+    std::thread::spawn(move || while teller.batch_execute(payment).is_ok() {});
+    let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert!(refusal.contains("keep reaching the archive"), "{refusal}");
 }

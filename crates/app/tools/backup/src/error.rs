@@ -156,6 +156,11 @@ impl Error {
             || matches!(self, Error::Key { .. } | Error::Format { .. } | Error::Unreadable { .. })
     }
 
+    /// Whether a later base may take a standby past it.
+    pub(crate) fn is_gap(&self) -> bool {
+        self.is_of_one_file() || matches!(self, Error::WrongPlace { .. })
+    }
+
     pub(crate) fn is_loss(&self) -> bool {
         matches!(
             self,

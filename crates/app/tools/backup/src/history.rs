@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Field, Fields, Key, KeyRange, Timestamp, TreeId};
+use tidepool_base::{Change, Field, Fields, Key, KeyRange, Row, Timestamp, TreeId};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Operator, Piece, Turn};
 use tidepool_txn::RowKey;
@@ -19,9 +19,11 @@ use crate::Error;
 use crate::archive::{Archive, File, Segment, Series};
 use crate::large::intent_of;
 use crate::survey::Survey;
-use crate::target::Target;
+use crate::target::{Position, Target};
 
 const PREFIX: &str = "backup ";
+/// Where a standby keeps the note of the last segment that it has applied.
+const APPLIED_KEY: &[u8] = b"applied note";
 /// The segments of earlier releases name no note, but one of so many has one among its writes.
 const SEGMENTS_PER_OLD_NOTE: usize = 64;
 /// How many rows are looked for in a cluster, where no note tells.
@@ -57,6 +59,16 @@ pub(crate) struct Note {
     number: i64,
     /// The cluster has had it since then at the latest. [`Timestamp::MAX`] while it is only owed.
     pub committed: Timestamp,
+}
+
+impl Note {
+    /// Names the position, since a turn that keeps no note may move the standby on.
+    pub fn kept_at(self, position: &Position) -> (RowKey, Change) {
+        let kept = (&position.series, position.through, self);
+        let encoded = postcard::to_stdvec(&kept).expect("it is plain data");
+        let row = Row::from_iter([Field::Bytes(&encoded)]);
+        (RowKey { tree: RESTORE_STATE, key: APPLIED_KEY.into() }, Change::Put(row))
+    }
 }
 
 /// Commits the notes of one series.
@@ -125,6 +137,21 @@ impl<'a> Notes<'a> {
 pub(crate) struct LastNote {
     pub series: String,
     pub note: Note,
+}
+
+impl LastNote {
+    /// What a cluster must have, to have all that a standby has. If it has kept none, only a note from after its position will do.
+    pub async fn of_standby(target: &Target, position: &Position) -> Result<LastNote, Error> {
+        let rows = target.read(RESTORE_STATE, KeyRange::only(APPLIED_KEY.into())).await?;
+        let kept = rows.iter().find_map(|(_, row)| {
+            let Field::Bytes(encoded) = Fields::of(row).next()? else { return None };
+            let (series, through, note): (String, Timestamp, Note) =
+                postcard::from_bytes(encoded).ok()?;
+            (series == position.series && through == position.through).then_some(note)
+        });
+        let later = Note { number: position.through.0 as i64, committed: Timestamp::MAX };
+        Ok(LastNote { series: position.series.clone(), note: kept.unwrap_or(later) })
+    }
 }
 
 /// Of those of the series that were completed. One of the earliest releases has none.

@@ -92,7 +92,7 @@ pub(crate) struct Plan {
     /// The number of each piece's file, by its first key.
     pub pieces: BTreeMap<RowKey, u64>,
     coverage: Coverage,
-    history: History,
+    pub history: History,
 }
 
 impl Plan {

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
 use crate::crossing::Crossing;
+use crate::history::LastNote;
 use crate::patience::Patience;
 use crate::plan::{Goal, Plan, Wish};
 use crate::survey::Survey;
@@ -90,6 +91,7 @@ pub async fn standby(
         follower => follower?,
     };
     match follower.last_segment().await {
+        Err(Error::WrongPlace { .. }) if follower.has_successor().await? => {}
         Err(error) if !error.may_pass() => return Err(error),
         _ => {}
     }
@@ -99,8 +101,13 @@ pub async fn standby(
         match target.overriding_readers(max_delay, follower.step()).await {
             Ok(true) => heard = Instant::now(),
             Ok(false) => sleep(POLL).await,
-            // The backup answers a damaged segment with a new base.
-            Err(error) if error.may_pass() || error.is_loss() => {
+            // The backup answers a damaged segment with a new base, and a new key with a new series.
+            Err(error)
+                if error.may_pass()
+                    || error.is_loss()
+                    || matches!(error, Error::Key { .. })
+                        && follower.has_successor().await.unwrap_or_else(|it| it.may_pass()) =>
+            {
                 let stands_at = follower.at.position.time;
                 tracing::warn!(%error, %stands_at, "cannot follow the archive");
                 sleep(RETRY_PAUSE).await;
@@ -132,7 +139,7 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
     if let Some(archive) = archive.as_ref().filter(|_| !options.accept_loss)
         && let Some(State { stage: Stage::Following(position), .. }) = target.state().await?
         // Catching up has better words for whatever is wrong with the place.
-        && let Ok(true) = gains_commits(&archive.series(position.series), position.next_segment).await
+        && let Ok(true) = gains_commits(archive, position).await
     {
         return Err(Error::FirstSiteInUse);
     }
@@ -140,8 +147,11 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
 }
 
 /// Whether writes to tables keep reaching the archive. A first site that is up but idle sends segments without any.
-async fn gains_commits(series: &Series, next_segment: u64) -> Result<bool, Error> {
-    let Some(last) = series.last_segment(next_segment - 1).await? else { return Ok(false) };
+async fn gains_commits(archive: &Archive, position: Position) -> Result<bool, Error> {
+    let successor = successor(archive, &position).await?;
+    let (series, known) =
+        successor.unwrap_or((archive.series(position.series), position.next_segment - 1));
+    let Some(last) = series.last_segment(known).await? else { return Ok(false) };
     for count in 1..=SEGMENTS_UNDER_WAY + SEGMENTS_WATCHED {
         let since = Instant::now();
         let segment = loop {
@@ -158,6 +168,23 @@ async fn gains_commits(series: &Series, next_segment: u64) -> Result<bool, Error
         }
     }
     Ok(false)
+}
+
+/// The series that has taken the place of the standby's, complete or not, and the last segment of it that this key opens.
+async fn successor(archive: &Archive, position: &Position) -> Result<Option<(Series, u64)>, Error> {
+    let own = archive.series(position.series.clone());
+    let later = survey::all(archive).await?.into_iter().filter(|it| {
+        it.series.name != own.name
+            && may_continue(it, &own)
+            && it.end.as_ref().is_some_and(|(_, end)| end.through > position.through)
+    });
+    Ok(later.max_by_key(Survey::reach).and_then(|it| Some((it.series, it.end?.0))))
+}
+
+fn may_continue(other: &Survey, own: &Series) -> bool {
+    let cluster = own.origin().map(|it| it.cluster);
+    other.is_followed()
+        && other.series.origin().is_some_and(|it| it.tag.is_some() && Some(it.cluster) == cluster)
 }
 
 async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promoted, Error> {
@@ -240,6 +267,7 @@ impl<'a> Follower<'a> {
             Some(schedule) => schedule,
             None => match self.schedule(self.at.clone()).await {
                 Err(Error::Missing(_)) => return Ok(false),
+                Err(Error::Damaged { .. }) if self.rewind().await? => return Ok(true),
                 schedule => schedule?,
             },
         };
@@ -249,6 +277,28 @@ impl<'a> Follower<'a> {
             false => *self = Follower::load(self.target, self.archive).await?,
         }
         Ok(true)
+    }
+
+    /// A backup writes lost segments anew, with later ends. Goes back to the first that the standby
+    /// does not have whole, and says whether there is one.
+    async fn rewind(&mut self) -> Result<bool, Error> {
+        let Position { through, next_segment, .. } = self.at.position;
+        for number in (1..next_segment).rev() {
+            match self.series.segment_without_writes(number).await {
+                Ok(segment) if segment.after > through => {}
+                Ok(segment) if segment.through > through => {
+                    (self.at.position.next_segment, self.next) = (number, None);
+                    return Ok(true);
+                }
+                Err(error) if !error.is_of_one_file() => return Err(error),
+                _ => break,
+            }
+        }
+        Ok(false)
+    }
+
+    async fn has_successor(&self) -> Result<bool, Error> {
+        Ok(successor(self.archive, &self.at.position).await?.is_some())
     }
 
     async fn schedule(&self, start: Cursor) -> Result<Schedule, Error> {
@@ -322,7 +372,7 @@ impl<'a> Follower<'a> {
     async fn catch_up(&mut self) -> Result<(), Error> {
         loop {
             let outcome = self.finish_series().await;
-            if outcome.as_ref().is_err_and(|error| !error.is_of_one_file()) {
+            if outcome.as_ref().is_err_and(|error| !error.is_gap()) {
                 return outcome;
             }
             let Some(goal) = self.goal_beyond().await? else { break outcome? };
@@ -339,6 +389,7 @@ impl<'a> Follower<'a> {
 
     async fn finish_series(&mut self) -> Result<(), Error> {
         let mut last = self.last_segment().await?;
+        self.rewind().await?;
         while self.at.position.next_segment <= last {
             let (series, next) = (self.series.clone(), File::Log(self.at.position.next_segment));
             if !self.step().await? {
@@ -354,13 +405,10 @@ impl<'a> Follower<'a> {
     /// The nearest state of the newest base that is followed, unless the standby has passed it, or the way there is its next segment.
     async fn goal_beyond(&self) -> Result<Option<Goal>, Error> {
         let Position { through, next_segment, .. } = self.at.position;
-        let cluster_of = |series: &Series| series.origin().map(|it| it.cluster);
-        let surveys = survey::all(self.archive).await?.into_iter().filter(|it| {
-            it.is_followed()
-                && !it.manifests.is_empty()
-                && it.series.origin().is_some_and(|it| it.tag.is_some())
-                && cluster_of(&it.series) == cluster_of(&self.series)
-        });
+        let surveys = survey::all(self.archive)
+            .await?
+            .into_iter()
+            .filter(|it| may_continue(it, &self.series) && !it.manifests.is_empty());
         let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
             surveys.max_by_key(Survey::reach)
         else {
@@ -383,6 +431,12 @@ impl<'a> Follower<'a> {
         tracing::warn!(%stands_at, to = goal.series, "the log has a gap, so all rows are compared");
         let goal = Goal { is_for_standby: true, ..goal };
         let plan = Plan::choose_by(self.archive, async |_| Ok(goal)).await?;
+        // The plan was held against the series in the place. Without its own, the standby must tell a clone's backup.
+        if let Err(error) = self.last_segment().await
+            && !plan.history.has(&LastNote::of_standby(self.target, &self.at.position).await?)
+        {
+            return Err(error);
+        }
         Crossing::new(self.target, &plan, self.at.clone()).run(patience_with_readers).await?;
         *self = Follower::load(self.target, self.archive).await?;
         Ok(())
@@ -392,14 +446,19 @@ impl<'a> Follower<'a> {
     async fn look_beyond(&mut self, patience_with_readers: Duration) -> Result<(), Error> {
         let Position { time, next_segment, .. } = self.at.position;
         let looking = async {
-            let is_due = self.last_segment().await? >= next_segment;
-            let next = self.series.segment_without_writes(next_segment).await.map(drop);
-            if !next.as_ref().is_err_and(Error::is_of_one_file) {
+            if self.rewind().await? {
+                return Ok(());
+            }
+            let last = self.last_segment().await;
+            let next = self.series.segment_without_writes(next_segment).await;
+            let next = next.and_then(|it| self.at.check_next(&it, &self.series));
+            if !next.as_ref().is_err_and(Error::is_gap) {
                 return next;
             } else if let Some(goal) = self.goal_beyond().await? {
                 return self.cross(goal, patience_with_readers).await;
-            } else if is_due {
-                return next;
+            } else if last? >= next_segment {
+                // The next step tells whether a series with this key is under way.
+                return if matches!(next, Err(Error::Key { .. })) { Ok(()) } else { next };
             }
             let mut followed = self.later_series().await?.into_iter().filter(Survey::is_followed);
             followed.find_map(|it| it.flaw).map_or(Ok(()), Err)

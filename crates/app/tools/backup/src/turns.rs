@@ -18,6 +18,7 @@ use tidepool_txn::RowKey;
 use crate::Error;
 use crate::archive::{File, Segment, Series};
 use crate::changes::{Changes, size_bytes};
+use crate::history::Note;
 use crate::large::intent_of;
 use crate::target::{Position, Stage, State};
 
@@ -30,6 +31,16 @@ pub(crate) struct Cursor {
     pub turn: u64,
     pub position: Position,
     pub trees: LiveTrees,
+}
+
+impl Cursor {
+    pub fn check_next(&self, segment: &Segment, series: &Series) -> Result<(), Error> {
+        let Position { next_segment, through, .. } = self.position;
+        match (segment.after..=segment.through).contains(&through) {
+            true => Ok(()),
+            false => Err(series.damaged(File::Log(next_segment), "does not follow the one before")),
+        }
+    }
 }
 
 pub(crate) struct Schedule {
@@ -67,9 +78,7 @@ impl Schedule {
 
     pub fn with(self, segment: Segment, series: &Series) -> Result<Schedule, Error> {
         let (number, applied) = (self.end.position.next_segment, self.end.position.through);
-        if !(segment.after..=segment.through).contains(&applied) {
-            return Err(series.damaged(File::Log(number), "does not follow the one before"));
-        }
+        self.end.check_next(&segment, series)?;
         let mut it = self;
         it.writers.reserve(segment.writes.len());
         let position = &mut it.end.position;
@@ -90,7 +99,7 @@ impl Schedule {
                 || changes.added_bytes + bytes > BYTES_PER_TURN
                 || !commit.iter().all(|(row, change)| changes.has_room_for(row, change));
             if changes.added_bytes > 0 && must_wait {
-                it.add_turn(std::mem::take(&mut changes), std::mem::take(&mut dead));
+                it.add_turn(std::mem::take(&mut changes), std::mem::take(&mut dead), segment.note);
             }
             let freed = it.end.trees.follow(commit.iter().map(|(row, change)| (row, change)));
             dead.extend(freed.map_err(Error::of_catalog)?);
@@ -103,11 +112,11 @@ impl Schedule {
         }
         (it.end.position.through, it.end.position.time) = (segment.through, segment.time);
         it.end.position.next_segment += 1;
-        it.add_turn(changes, dead);
+        it.add_turn(changes, dead, segment.note);
         Ok(it)
     }
 
-    fn add_turn(&mut self, changes: Changes, dead: Vec<TreeId>) {
+    fn add_turn(&mut self, changes: Changes, dead: Vec<TreeId>, note: Option<Note>) {
         let Cursor { turn: number, position, trees } = &mut self.end;
         position.listed.clone_from(&trees.listed);
         *number += 1;
@@ -134,6 +143,7 @@ impl Schedule {
         let mut late = Vec::from_iter(changes.extract_if(.., is_late));
         let overlap = Overlap { wave: self.wave, ahead: (!is_first).then_some(changes.len()) };
         changes.append(&mut late);
+        changes.extend(note.map(|note| note.kept_at(position)));
         let state = State { turn: *number, stage: Stage::Following(position.clone()) };
         self.waves
             .last_mut()
