@@ -7,8 +7,11 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tidepool_types::Type;
 
-use crate::{Catalog, Function, Index, IndexSource, Language, Object, ObjectId, StoredSql, Table};
+use crate::{
+    Catalog, Column, Function, Index, IndexSource, Language, Object, ObjectId, StoredSql, Table,
+};
 
 /// The indexes of a table that such a release has filled.
 ///
@@ -16,9 +19,13 @@ use crate::{Catalog, Function, Index, IndexSource, Language, Object, ObjectId, S
 /// partitions stay as they were written, as they do when a function is replaced.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OldCalls {
-    untried: Vec<ObjectId>,
+    /// Until [`Catalog::decide_doubts`], these are judged by the present functions.
+    undecided: Vec<ObjectId>,
     unverified: Vec<ObjectId>,
     colliding: Vec<ObjectId>,
+    /// Stored at the end of the definition.
+    #[serde(skip)]
+    pub(crate) untried: Vec<ObjectId>,
 }
 
 /// What the upgrade has made of an index that may have such a call. No query reads it until it is rebuilt.
@@ -34,11 +41,16 @@ pub enum Doubt {
 impl OldCalls {
     /// For a definition that such a release has stored.
     pub(crate) fn all_of(table: &Table) -> OldCalls {
-        OldCalls { untried: table.indexes.iter().map(|it| it.id).collect(), ..OldCalls::default() }
+        OldCalls {
+            undecided: table.indexes.iter().map(|it| it.id).collect(),
+            ..OldCalls::default()
+        }
     }
 
     pub fn set(&mut self, index: ObjectId, doubt: Option<Doubt>) {
-        for list in [&mut self.untried, &mut self.unverified, &mut self.colliding] {
+        for list in
+            [&mut self.undecided, &mut self.untried, &mut self.unverified, &mut self.colliding]
+        {
             list.retain(|&it| it != index);
         }
         match doubt {
@@ -52,34 +64,61 @@ impl OldCalls {
 
 impl Catalog {
     pub fn doubt_about(&self, table: &Table, index: &Index) -> Option<Doubt> {
-        let OldCalls { untried, unverified, colliding } = &table.old_calls;
+        let OldCalls { undecided, untried, unverified, colliding } = &table.old_calls;
         let lists = [
             (untried, Doubt::Untried),
             (unverified, Doubt::Unverified),
             (colliding, Doubt::Colliding),
         ];
-        let (_, doubt) = lists.into_iter().find(|it| it.0.contains(&index.id))?;
-        index.texts().any(|text| self.reaches_changed_function(text)).then_some(doubt)
+        let recorded = lists.into_iter().find(|it| it.0.contains(&index.id));
+        recorded.map(|it| it.1).or_else(|| {
+            (undecided.contains(&index.id)
+                && index.texts().any(|text| self.reaches_changed_function(table, text)))
+            .then_some(Doubt::Untried)
+        })
+    }
+
+    /// The old indexes whose doubt a change of functions or domains could still raise or lift.
+    pub fn undecided_indexes<'a>(&self, table: &'a Table) -> impl Iterator<Item = &'a Index> {
+        table.indexes.iter().filter(|index| {
+            table.old_calls.undecided.contains(&index.id)
+                && index.texts().flat_map(|it| &it.uses).any(|&id| self.function(id).is_some())
+        })
+    }
+
+    /// The table with its doubts recorded. From then on nothing raises one, and only a rebuild lifts one.
+    pub fn decide_doubts(&self, table: &Table) -> Table {
+        let mut decided = table.clone();
+        for index in self.undecided_indexes(table) {
+            decided.old_calls.set(index.id, self.doubt_about(table, index));
+        }
+        decided
     }
 
     /// Whether such a release may have put its rows in other partitions than this one would.
     pub fn key_has_old_calls(&self, table: &Table) -> bool {
         table.partitioning.iter().flat_map(|it| &it.key).any(|part| {
-            matches!(&part.source, IndexSource::Expression(text) if self.reaches_changed_function(text))
+            matches!(&part.source, IndexSource::Expression(text) if self.reaches_changed_function(table, text))
         })
     }
 
+    fn reaches_changed_function(&self, table: &Table, text: &StoredSql) -> bool {
+        let functions = self.old_functions_reached(text);
+        functions.iter().any(|it| may_have_changed(it) || self.may_be_chosen_by_a_domain(it))
+            || functions.iter().any(|it| it.is_polymorphic())
+                && self.reaches_domain(table, text, &functions)
+    }
+
     /// A body is bound only when it runs, so it is taken to call every function that it mentions.
-    fn reaches_changed_function(&self, text: &StoredSql) -> bool {
+    fn old_functions_reached(&self, text: &StoredSql) -> Vec<&Function> {
+        let mut reached = Vec::<&Function>::new();
         let mut seen = BTreeSet::from_iter(text.uses.iter().copied());
         let mut waiting = Vec::from_iter(seen.iter().filter_map(|&id| self.function(id)));
         while let Some(function) = waiting.pop() {
             if function.has_only_new_calls {
                 continue;
             }
-            if may_have_changed(function) || self.may_go_by_domains(function) {
-                return true;
-            }
+            reached.push(function);
             let definition = function.definition.to_lowercase();
             for object in self.objects() {
                 if let Object::Function(callee) = object
@@ -90,16 +129,48 @@ impl Catalog {
                 }
             }
         }
-        false
+        reached
     }
 
-    /// Whether an argument's domain could decide its types, or which function of its name is called.
-    fn may_go_by_domains(&self, function: &Function) -> bool {
+    /// Whether a value of a domain may occur in the text, or in the functions that it reaches.
+    fn reaches_domain(&self, table: &Table, text: &StoredSql, functions: &[&Function]) -> bool {
+        if self.domains().next().is_none() {
+            return false;
+        }
+        let plain = |text: &str| text.to_lowercase().replace('"', "");
+        let has_domain = |it: &Column| it.domain.is_some() || has_fields(&it.data_type);
+        let own = plain(&text.text);
+        let takes_whole_row = own.contains(".*") || own.contains(&plain(&table.name));
+        let definitions = Vec::from_iter(functions.iter().map(|it| plain(&it.definition)));
+        let mut parameters = functions.iter().flat_map(|it| &it.parameters);
+        let mut sources = self.objects().filter(|it| {
+            matches!(it, Object::Domain(_) | Object::Composite(_))
+                || self.columns_of_row(it.id()).iter().any(has_domain)
+        });
+        (table.columns.iter())
+            .any(|it| has_domain(it) && (takes_whole_row || own.contains(&plain(&it.name))))
+            || parameters.any(|it| it.domain.is_some() || has_fields(&it.data_type))
+            || functions.iter().any(|it| it.result_domain.is_some())
+            || sources.any(|source| {
+                let name = plain(source.name());
+                source.id() != table.id && text.uses.contains(&source.id())
+                    || definitions.iter().any(|it| it.contains(&name))
+            })
+    }
+
+    /// Whether an argument's domain could decide which function of its name is called.
+    fn may_be_chosen_by_a_domain(&self, function: &Function) -> bool {
         let is_rival = |other: &Object| matches!(other, Object::Function(it) if it.name == function.name && it.id != function.id);
-        function.is_polymorphic() && self.domains().next().is_some()
-            || function.inputs().any(|it| it.domain.is_some())
-                && (tidepool_types::Function::exists(&function.name)
-                    || self.objects().any(is_rival))
+        function.inputs().any(|it| it.domain.is_some())
+            && (tidepool_types::Function::exists(&function.name) || self.objects().any(is_rival))
+    }
+}
+
+/// A field may be of a domain.
+fn has_fields(data_type: &Type) -> bool {
+    match data_type {
+        Type::Array(element) => has_fields(element),
+        other => matches!(other, Type::Record(_)),
     }
 }
 

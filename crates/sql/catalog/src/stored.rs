@@ -80,7 +80,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         Some(Object::Table(table)) => {
             let columns =
                 Vec::from_iter(table.columns.iter().map(|it| (it.is_virtual, it.numbering)));
-            encode(&(Stored(&object), Some(&table.old_calls), columns))
+            encode(&(Stored(&object), Some(&table.old_calls), columns, &table.old_calls.untried))
         }
         _ => encode(&Stored(&object)),
     };
@@ -175,9 +175,13 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            let (Stored(mut object), old_calls, columns): (_, Option<OldCalls>, Vec<_>) =
-                postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
-                    .map_err(|_| unreadable())?;
+            let (Stored(mut object), old_calls, columns, untried): (
+                _,
+                Option<OldCalls>,
+                Vec<_>,
+                _,
+            ) = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
+                .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
                 (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
                     let view = std::sync::Arc::make_mut(view);
@@ -215,6 +219,7 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
             if let Some(Object::Table(table)) = &mut object {
                 let table = std::sync::Arc::make_mut(table);
                 table.old_calls = old_calls.unwrap_or_else(|| OldCalls::all_of(table));
+                table.old_calls.untried = untried;
                 for (column, annex) in table.columns.iter_mut().zip(columns) {
                     (column.is_virtual, column.numbering) = annex;
                 }

@@ -20,6 +20,8 @@ pub struct UpgradeStep {
 /// In the order in which it is done.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Work {
+    /// See [`Catalog::decide_doubts`].
+    Doubts,
     ReverseTrees,
     Answers,
     /// See [`tidepool_catalog::OldCalls`].
@@ -41,7 +43,8 @@ pub fn upgrade_steps(catalog: &Catalog) -> Vec<UpgradeStep> {
 fn steps_of(catalog: &Catalog, table: &Table) -> impl Iterator<Item = UpgradeStep> {
     let untried = (table.indexes.iter())
         .filter(|it| it.ready && catalog.doubt_about(table, it) == Some(Doubt::Untried));
-    (lacks_reverse_tree(catalog, table).map(|_| Work::ReverseTrees).into_iter())
+    (catalog.undecided_indexes(table).next().map(|_| Work::Doubts).into_iter())
+        .chain(lacks_reverse_tree(catalog, table).map(|_| Work::ReverseTrees))
         .chain((table.answers == Answers::Old).then_some(Work::Answers))
         .chain(untried.map(|index| Work::Index(index.id)))
         .map(|work| UpgradeStep { table: table.id, work })
@@ -58,8 +61,12 @@ pub async fn take_step(
         return Ok(());
     }
     match (step.work, failure) {
+        (Work::Doubts, None) => {
+            ddl.session.put(ddl.catalog().decide_doubts(&*ddl.table(step.table)?));
+            Ok(())
+        }
         (Work::ReverseTrees, None) => Box::pin(ddl.add_reverse_trees(step.table)).await,
-        (Work::ReverseTrees, Some(error)) => Err(error.clone()),
+        (Work::Doubts | Work::ReverseTrees, Some(error)) => Err(error.clone()),
         (Work::Answers, None) => Box::pin(recompute_answers(ddl.host, step.table)).await,
         (Work::Answers, Some(error)) => give_up_answers(ddl.host, step.table, error).await,
         (Work::Index(index), None) => {
@@ -93,6 +100,11 @@ impl Ddl<'_> {
             return Ok(false);
         }
         let root = match step.work {
+            // It changes nothing for the table's users, so they may stay.
+            Work::Doubts => {
+                self.transaction.hold_table_lock(step.table.definition_lock(), mode, false).await?;
+                return Ok(is_due(&*self.session.current().await?));
+            }
             Work::Answers => catalog.ancestors_of(step.table).last().map_or(step.table, |it| it.id),
             Work::ReverseTrees | Work::Index(_) => step.table,
         };

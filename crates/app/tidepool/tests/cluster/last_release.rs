@@ -443,11 +443,46 @@ fn its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept() {
         let check = format!("SELECT tidepool_check_table('{table}') IS NULL");
         assert_eq!(rows(client, &check), [is_rebuilt]);
     }
+    let replace = |client: &mut Client, function: &str| {
+        let definition = rows(client, &format!("SELECT pg_get_functiondef('{function}'::regproc)"));
+        rows(client, &definition[0]);
+    };
+    replace(client, "fee");
+    assert!(rows(client, "SELECT tidepool_check_table('by_client')")[0].contains("until REINDEX"));
     rows(client, "ALTER FUNCTION fee SET search_path = core; REINDEX TABLE by_client");
 
     // A prepared transaction holds the table, so the next login rebuilds its index.
     let client = &mut connect("held");
     rows(client, "COMMIT PREPARED 'loan'");
+    replace(client, "due");
     assert_eq!(rows(client, "SELECT cents FROM loans WHERE due(cents) = 7245"), ["7000"]);
     succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
+fn its_sound_indexes_are_not_rebuilt_for_a_domain_out_of_reach() {
+    let written = Written::named("sound-calls");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let client = &mut cluster.connect(0);
+    rows(client, "SET timezone = 'Europe/Berlin'");
+    for (condition, index) in [
+        ("booking_day(at) = '2020-01-05'", "by_day"),
+        ("tagged(amount) = 'cents 4'", "by_column"),
+        ("tagged(id::cents) = 'cents 4'", "by_cast"),
+        ("tagged_inside(id) = 'cents 4'", "by_body"),
+    ] {
+        let question = format!("SELECT id FROM postings WHERE {condition}");
+        assert_eq!(rows(client, &question), ["4"], "{index}");
+        assert!(rows(client, &format!("EXPLAIN {question}")).concat().contains(index));
+    }
+}
+
+#[test]
+fn a_later_migration_puts_none_of_its_indexes_in_doubt() {
+    let written = Written::named("sound-calls");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let client = &mut cluster.connect(0);
+    rows(client, "CREATE FUNCTION tidy() RETURNS int RETURN 1");
+    rows(client, "INSERT INTO payees VALUES ('de2')");
+    assert_eq!(sqlstate(client, "INSERT INTO payees VALUES ('DE1')"), "23505");
 }
