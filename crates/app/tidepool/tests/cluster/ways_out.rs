@@ -1,5 +1,6 @@
 //! PostgreSQL's own tools carry everything, in both directions.
 
+use tidepool_testbed::postgres::{Config, NoTls};
 use tidepool_testbed::{Postgres, rows, sqlstate, succeed};
 
 use crate::start;
@@ -10,6 +11,10 @@ fn the_manuals_way_out_works_with_a_role_named_postgres() {
     let client = &mut cluster.connect(0);
     rows(client, "CREATE USER postgres; CREATE USER teller");
     rows(client, "CREATE DATABASE bank OWNER teller");
+    rows(
+        &mut cluster.config(0).dbname("bank").connect(NoTls).unwrap(),
+        "CREATE TABLE postings (cents int); INSERT INTO postings VALUES (25); GRANT SELECT ON postings TO teller",
+    );
     let manual =
         include_str!("../../../../../docs/moving.md").split_once("## Out again").unwrap().1;
     let script = manual.split_once("```sh").unwrap().1.split_once("```").unwrap().0;
@@ -19,6 +24,11 @@ fn the_manuals_way_out_works_with_a_role_named_postgres() {
     succeed(cluster.command("bash").args(["-eo", "pipefail", "-c", &script]));
     let owner = "SELECT datdba::regrole FROM pg_database WHERE datname = 'bank'";
     assert_eq!(rows(&mut postgres.connect("postgres"), owner), ["teller"]);
+    let mut config: Config = postgres.url("postgres").parse().unwrap();
+    let bank = &mut config.dbname("bank").connect(NoTls).unwrap();
+    rows(bank, "SET ROLE teller");
+    assert_eq!(rows(bank, "TABLE postings"), ["25"]);
+    assert_eq!(sqlstate(bank, "DELETE FROM postings"), "42501");
 }
 
 #[test]
