@@ -452,3 +452,38 @@ fn revoked_rights_and_old_passwords_return_only_with_consent() {
         assert_names(&succeed(it.go_back().arg("--accept-old-rights")), &["Went back"]);
     });
 }
+
+#[test]
+fn old_owners_policies_defaults_and_limits_are_named() {
+    let setup = format!(
+        "{PAYMENTS}; CREATE ROLE ledger; ALTER TABLE drafts OWNER TO ledger; CREATE SCHEMA books AUTHORIZATION ledger;
+         CREATE DOMAIN cents AS bigint; ALTER DOMAIN cents OWNER TO ledger;
+         CREATE TABLE fees (id int PRIMARY KEY); ALTER TABLE fees OWNER TO app;
+         ALTER TABLE payments ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON payments TO app USING (true);
+         CREATE POLICY kept ON payments FOR SELECT USING (id > 0);
+         ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT ALL ON TABLES TO app;
+         ALTER DEFAULT PRIVILEGES FOR ROLE ledger IN SCHEMA books GRANT SELECT, INSERT ON TABLES TO app"
+    );
+    let changes = "ALTER TABLE fees OWNER TO ledger; DROP POLICY open ON payments; ALTER USER app CONNECTION LIMIT 5;
+        CREATE POLICY small ON payments AS RESTRICTIVE TO app USING (amount < 9); ALTER TABLE fees ENABLE ROW LEVEL SECURITY;
+        ALTER DEFAULT PRIVILEGES FOR ROLE ledger IN SCHEMA books REVOKE INSERT ON TABLES FROM app;
+        ALTER DEFAULT PRIVILEGES FOR ROLE ledger REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC";
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        it.target(changes);
+        let said = fail(&mut it.go_back());
+        let expected = [
+            "EXECUTE on ledger's future functions for PUBLIC",
+            "freedom from row security on public.fees for PUBLIC",
+            "INSERT on ledger's future tables in books for app",
+            "a higher connection limit for app",
+            "freedom from the policy small (ALL) on public.payments for app",
+            "ownership of public.fees for app",
+            "the policy open (ALL) on public.payments for app",
+        ];
+        let named = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("  ")));
+        assert_eq!(named, expected, "{said}");
+        it.change_source(changes);
+        assert_names(&succeed(&mut it.go_back()), &["Went back"]);
+    });
+}

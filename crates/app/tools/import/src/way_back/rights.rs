@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use postgres::Client;
+use postgres::types::FromSqlOwned;
 
 use super::NAME;
 use crate::Error;
@@ -31,6 +32,39 @@ const ACCESS_LISTS: &str = "
     SELECT 'the database', true, '', coalesce(datacl, acldefault('d', datdba))::text[]
     FROM pg_database WHERE datname = current_database()";
 
+/// Each object and its owner, whom no privilege binds.
+const OWNERS: &str = "
+    WITH schemas AS (SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema')
+    SELECT object, pg_get_userbyid(owner)::text FROM (
+        SELECT nspname || '.' || relname, relowner
+        FROM pg_class JOIN schemas n ON n.oid = relnamespace WHERE relkind IN ('r', 'p', 'v', 'm', 'S', 'c')
+        UNION ALL SELECT nspname || '.' || typname, typowner
+        FROM pg_type JOIN schemas n ON n.oid = typnamespace WHERE typtype IN ('d', 'e', 'r')
+        UNION ALL SELECT p.oid::regprocedure::text, proowner FROM pg_proc p JOIN schemas n ON n.oid = pronamespace
+        WHERE p.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype IN ('e', 'i') AND classid = 'pg_proc'::regclass)
+        UNION ALL SELECT 'the schema ' || nspname, nspowner FROM schemas
+    ) it(object, owner)";
+
+/// Each policy's table, whether it permits, one of its roles, and the policy in words. Row security itself restricts everyone.
+const POLICIES: &str = "
+    SELECT schemaname || '.' || tablename, permissive = 'PERMISSIVE', CASE who WHEN 'public' THEN 'PUBLIC' ELSE who END,
+           'the policy ' || policyname || ' (' || cmd || ')'
+    FROM pg_policies, unnest(roles::text[]) who
+    UNION ALL
+    SELECT nspname || '.' || relname, false, 'PUBLIC', 'row security'
+    FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relrowsecurity";
+
+/// Each role, what it may make later, and the privileges that those start with.
+const DEFAULT_PRIVILEGES: &str = "
+    WITH kinds(letter, kind, usual) AS (
+        VALUES ('r', 'tables', '{}'), ('S', 'sequences', '{}'), ('n', 'schemas', '{}'), ('f', 'functions', '{=X/}'), ('T', 'types', '{=U/}')
+    )
+    SELECT rolname::text, kind, coalesce(defaclacl::text[], usual::text[]) FROM pg_roles r CROSS JOIN kinds
+    LEFT JOIN pg_default_acl ON defaclrole = r.oid AND defaclobjtype::text = letter AND defaclnamespace = 0
+    UNION ALL
+    SELECT pg_get_userbyid(defaclrole)::text, kind || ' in ' || nspname, defaclacl::text[]
+    FROM pg_default_acl JOIN kinds ON defaclobjtype::text = letter JOIN pg_namespace n ON n.oid = defaclnamespace";
+
 /// Those that tidepool has, by their letters.
 const PRIVILEGES: [(char, &str); 12] = [
     ('r', "SELECT"),
@@ -49,6 +83,7 @@ const PRIVILEGES: [(char, &str); 12] = [
 
 /// A role, and what it has, in words.
 type Right = (String, String);
+type RightsByObject = BTreeMap<String, BTreeSet<Right>>;
 
 pub(super) fn only_on_postgres(
     postgres: &mut Client,
@@ -56,13 +91,16 @@ pub(super) fn only_on_postgres(
 ) -> Result<Vec<String>, Error> {
     let mut old = &of_roles(postgres)? - &of_roles(tidepool)?;
     old.extend(of_logins(postgres, tidepool)?);
-    let ours = on_objects(tidepool)?;
+    old.extend(of_connection_limits(postgres, tidepool)?);
+    let (theirs, ours) = (on_objects(postgres)?, on_objects(tidepool)?);
+    let mut extra = of_owners(postgres, tidepool)?;
+    extra.extend(surplus(&theirs, &ours));
+    extra.extend(surplus(&by_default(postgres)?, &by_default(tidepool)?));
+    let is_shared = |table: &str| theirs.contains_key(table) && ours.contains_key(table);
+    extra.extend(of_policies(postgres, tidepool, is_shared)?);
     // They need no privilege, and own what a migration has made there.
     let superusers = objects(postgres, "SELECT rolname::text FROM pg_roles WHERE rolsuper")?;
-    for (object, theirs) in on_objects(postgres)? {
-        let extra = ours.get(&object).into_iter().flat_map(|ours| &theirs - ours);
-        old.extend(extra.filter(|it| !superusers.contains(&it.0)));
-    }
+    old.extend(extra.into_iter().filter(|it| !superusers.contains(&it.0)));
     // The import carried nothing of these.
     let own = objects(tidepool, "SELECT 'tidepool' UNION SELECT session_user::text")?;
     old.retain(|(role, _)| {
@@ -110,19 +148,81 @@ fn of_logins(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>,
     Ok(old)
 }
 
-fn on_objects(client: &mut Client) -> Result<BTreeMap<String, BTreeSet<Right>>, Error> {
-    let mut all = BTreeMap::<String, BTreeSet<Right>>::new();
+fn of_connection_limits(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>, Error> {
+    let sql = "SELECT rolname::text, rolconnlimit FROM pg_roles WHERE rolcanlogin";
+    let (mut theirs, ours) = (by_name::<i32>(postgres, sql)?, by_name::<i32>(tidepool, sql)?);
+    theirs.retain(|role, old| {
+        ours.get(role).is_some_and(|&new| new >= 0 && !(0..=new).contains(old))
+    });
+    Ok(theirs.into_keys().map(|role| (role, "a higher connection limit".to_owned())).collect())
+}
+
+fn of_owners(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>, Error> {
+    let (mut theirs, ours) =
+        (by_name::<String>(postgres, OWNERS)?, by_name::<String>(tidepool, OWNERS)?);
+    theirs.retain(|object, old| ours.get(object).is_some_and(|new| new != old));
+    Ok(theirs.into_iter().map(|(object, role)| (role, format!("ownership of {object}"))).collect())
+}
+
+fn by_name<T: FromSqlOwned>(client: &mut Client, sql: &str) -> Result<BTreeMap<String, T>, Error> {
+    Ok(client.query(sql, &[])?.iter().map(|it| (it.get(0), it.get(1))).collect())
+}
+
+/// What permits only on PostgreSQL, or restricts only on tidepool. Each side prints conditions its own way, so those are left out.
+fn of_policies(
+    postgres: &mut Client,
+    tidepool: &mut Client,
+    is_shared: impl Fn(&str) -> bool,
+) -> Result<Vec<Right>, Error> {
+    let policies =
+        |client: &mut Client| -> Result<BTreeSet<(String, bool, String, String)>, Error> {
+            let rows = client.query(POLICIES, &[])?;
+            Ok(rows.iter().map(|it| (it.get(0), it.get(1), it.get(2), it.get(3))).collect())
+        };
+    let (theirs, ours) = (policies(postgres)?, policies(tidepool)?);
+    let permitting = theirs.difference(&ours).filter(|it| it.1);
+    let restricting = ours.difference(&theirs).filter(|it| !it.1);
+    let differences = permitting.chain(restricting).filter(|it| is_shared(&it.0));
+    Ok(Vec::from_iter(differences.map(|(table, permits, role, policy)| {
+        (
+            role.clone(),
+            format!("{}{policy} on {table}", if *permits { "" } else { "freedom from " }),
+        )
+    })))
+}
+
+/// An object that only one side has gives nothing back.
+fn surplus(theirs: &RightsByObject, ours: &RightsByObject) -> impl Iterator<Item = Right> {
+    theirs.iter().filter_map(|(object, rights)| Some(rights - ours.get(object)?)).flatten()
+}
+
+fn on_objects(client: &mut Client) -> Result<RightsByObject, Error> {
+    let mut all = RightsByObject::new();
     for row in client.query(ACCESS_LISTS, &[])? {
         let (object, counts_owner, owner): (&str, bool, &str) =
             (row.get(0), row.get(1), row.get(2));
-        let rights = all.entry(object.to_owned()).or_default();
-        let items = row.get::<_, Vec<&str>>(3).into_iter().filter_map(parse_item);
-        for (grantee, letters) in items.filter(|it| counts_owner || it.0 != owner) {
-            let held = PRIVILEGES.iter().filter(|it| letters.contains(it.0));
-            rights.extend(held.map(|(_, name)| (grantee.clone(), format!("{name} on {object}"))));
-        }
+        let rights = granted(row.get(3), object).filter(|it| counts_owner || it.0 != owner);
+        all.entry(object.to_owned()).or_default().extend(rights);
     }
     Ok(all)
+}
+
+fn by_default(client: &mut Client) -> Result<RightsByObject, Error> {
+    let mut all = RightsByObject::new();
+    for row in client.query(DEFAULT_PRIVILEGES, &[])? {
+        let (maker, kind): (&str, &str) = (row.get(0), row.get(1));
+        let objects = format!("{maker}'s future {kind}");
+        let rights = granted(row.get(2), &objects).filter(|it| it.0 != maker);
+        all.entry(maker.to_owned()).or_default().extend(rights);
+    }
+    Ok(all)
+}
+
+fn granted(items: Vec<&str>, object: &str) -> impl Iterator<Item = Right> {
+    items.into_iter().filter_map(parse_item).flat_map(move |(grantee, letters)| {
+        let held = PRIVILEGES.iter().filter(move |it| letters.contains(it.0));
+        held.map(move |(_, name)| (grantee.clone(), format!("{name} on {object}")))
+    })
 }
 
 /// The grantee and the letters of `grantee=letters/grantor`.
