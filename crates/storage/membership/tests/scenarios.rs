@@ -854,3 +854,22 @@ fn a_member_that_has_lost_the_stores_gives_way_to_a_node_that_has_them() {
     cluster.run(20_000);
     assert_eq!(cluster.evictions(), 2);
 }
+
+#[test]
+fn a_grant_counts_only_once_its_committed_state_has_arrived() {
+    let mut cluster = Cluster::of(2);
+    let lapses_without_states = |cluster: &mut Cluster| {
+        (0..2000 / STEP_MILLIS).any(|_| {
+            let is_state =
+                |frame: &[u8]| matches!(postcard::from_bytes(frame), Ok((0_u8, State { .. })));
+            cluster.nodes[0].inbox.retain(|(_, _, frame)| !is_state(frame));
+            cluster.step();
+            !cluster.serves(0)
+        })
+    };
+    assert!(!lapses_without_states(&mut cluster), "grants suffice while nothing changes");
+    cluster.start("node2");
+    assert!(lapses_without_states(&mut cluster), "it serves in a view that is out of date");
+    cluster.run_until(500, |cluster| cluster.serves(0));
+    assert_eq!(cluster.evictions(), 0);
+}
