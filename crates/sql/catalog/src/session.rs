@@ -443,9 +443,14 @@ impl CatalogSession {
                 }
                 Ok(())
             }
-            Err(error) => {
+            Err(mut error) => {
                 if !matches!(error.engine, Some(EngineError::OutcomeUnknown(_))) {
                     self.abandon(draft);
+                } else if !self.temporary.borrow().objects.is_empty()
+                    || draft.net_changes().values().flatten().any(|it| it.is_temporary())
+                {
+                    // Only the session has their definitions, and it can't know which match their rows.
+                    error.engine = Some(EngineError::Terminated);
                 }
                 Err(error)
             }

@@ -113,6 +113,7 @@ impl Session {
     /// Ends the block whatever the outcome, unless the transaction is to run again.
     pub(crate) async fn commit(&mut self) -> Result<()> {
         if let Err(error) = self.commit_work().await {
+            let error = self.end_if_in_doubt(error);
             if !self.wants_rerun(&error) && !is_fatal(self.transaction.as_ref(), &error) {
                 self.roll_back().await;
             }
@@ -123,6 +124,18 @@ impl Session {
         }
         self.leave_block().await;
         Ok(())
+    }
+
+    /// Makes an unknown outcome fatal if the session's own state depends on it. The SQLSTATE stays.
+    pub(crate) fn end_if_in_doubt(&self, mut error: SqlError) -> SqlError {
+        if matches!(error.engine, Some(EngineError::OutcomeUnknown(_)))
+            && (self.settings.has_lasting_changes()
+                || self.notifications.changes_channels()
+                || self.portals.has_new_held())
+        {
+            error.engine = Some(EngineError::Terminated);
+        }
+        error
     }
 
     /// For a transaction that has been committed or prepared.

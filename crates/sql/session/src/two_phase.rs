@@ -31,6 +31,7 @@ impl Session {
             return tidepool_base::await_apart!(self.commit()).map(|()| Outcome::done("ROLLBACK"));
         }
         if let Err(error) = self.prepare_work(name).await {
+            let error = self.end_if_in_doubt(error);
             self.roll_back().await;
             return Err(error);
         }

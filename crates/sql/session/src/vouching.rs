@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidepool_base::{TransactionId, planted};
 use tidepool_txn::{Engine, EngineError, despite_lapse};
-use tidepool_types::{Result, SqlError};
+use tidepool_types::{Result, SqlError, SqlState};
 use tokio::task::{AbortHandle, spawn_local};
 
 use crate::Session;
@@ -57,6 +57,7 @@ impl Session {
     pub(crate) async fn vouch_for_error(&self, error: SqlError) -> SqlError {
         // A session that is told only to retry would go on as if it had its advisory locks.
         if matches!(error.engine, Some(EngineError::NotServing(_) | EngineError::Terminated))
+            && error.state != SqlState::TRANSACTION_RESOLUTION_UNKNOWN
             && let Err(lost) = self.patiently(Session::vouch_for_locks).await
         {
             return lost;

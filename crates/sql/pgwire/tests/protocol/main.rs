@@ -23,4 +23,5 @@ mod server;
 mod sessions;
 mod trips;
 mod turnstile;
+mod unknown_outcomes;
 mod vanishing;

@@ -180,6 +180,10 @@ impl Notifications {
         Ok(joining)
     }
 
+    pub fn changes_channels(&self) -> bool {
+        !self.wanted().iter().eq(self.channels())
+    }
+
     pub fn is_listening(&self) -> bool {
         !self.listening.is_empty()
     }

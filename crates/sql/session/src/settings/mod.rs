@@ -83,6 +83,11 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    /// Whether the open transaction has set any beyond its own end.
+    pub fn has_lasting_changes(&self) -> bool {
+        self.before.as_ref().is_some_and(|it| !Rc::ptr_eq(&it.session, &self.layers.session))
+    }
+
     /// In PostgreSQL a small `work_mem` makes a query slower. Here it would make it fail.
     const LEAST_MEMORY_BYTES: u64 = 64 << 20;
     const MOST_MEMORY_BYTES: u64 = 4 << 30;
