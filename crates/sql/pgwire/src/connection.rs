@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
 use crate::frontend::{self, Arguments, Message, Sequel, Target};
+use crate::holder::Holder;
 use crate::server::SHUTTING_DOWN;
 use crate::socket::Input;
 use crate::turnstile::{Turnstile, wait_for_turn};
@@ -119,6 +120,9 @@ impl<'a> Connection<'a> {
     }
 
     async fn run(&mut self) -> Farewell {
+        if let Some(turnstile) = self.turnstile {
+            turnstile.note_login(Holder::new(&self.output.socket, &self.session));
+        }
         Box::pin(self.session.upgrade_tables()).await;
         self.ready();
         loop {
@@ -298,8 +302,6 @@ impl<'a> Connection<'a> {
         self.session.show_resting();
         self.output.ready(self.session.status());
         if let Some(turnstile) = self.turnstile {
-            let socket = self.output.socket.tcp().filter(|_| self.session.holds_advisory_locks());
-            turnstile.note_advisory_locks(socket.as_deref().zip(Some(self.session.interrupt())));
             turnstile.expect_request(self.session.interrupt());
         }
         if let Some(turnstile) = self.turnstile.filter(|_| self.session.status() == Status::Idle) {

@@ -8,6 +8,7 @@ mod congestion;
 mod connection;
 mod door;
 mod frontend;
+mod holder;
 mod internal;
 mod keepalive;
 mod lobby;
@@ -22,6 +23,7 @@ mod turnstile;
 
 pub use congestion::congested_bytes;
 pub use door::Arrival;
+pub use holder::Holder;
 pub use scram::scram_verifier;
 pub use server::{ClientCertificates, ClientOptions, Server, SetupError, TlsRequirement, Worker};
 pub use tidepool_session::{

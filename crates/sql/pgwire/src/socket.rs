@@ -1,15 +1,16 @@
 //! A client's socket, with or without TLS, and the buffer of what it has sent.
 
-use std::cell::{Ref, RefCell};
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, Read, Write};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustls::{ServerConfig, ServerConnection};
 use tidepool_base::keep_warm;
 use tidepool_types::{SqlError, sql_error};
@@ -28,7 +29,8 @@ pub type Stream = Either<TcpStream, DuplexStream>;
 
 /// Shared by the connection, which reads, and by its statements, which stream results.
 pub struct Socket {
-    stream: RefCell<Stream>,
+    /// Another thread may hang up: see [`crate::Holder`].
+    stream: Arc<Mutex<Stream>>,
     tls: RefCell<Option<Box<ServerConnection>>>,
 }
 
@@ -37,32 +39,38 @@ pub struct DetachedSocket(std::net::TcpStream, Option<Box<ServerConnection>>);
 impl DetachedSocket {
     pub fn attach(self) -> io::Result<Socket> {
         let stream = Stream::Left(TcpStream::from_std(self.0)?);
-        Ok(Socket { stream: RefCell::new(stream), tls: RefCell::new(self.1) })
+        Ok(Socket { stream: Arc::new(Mutex::new(stream)), tls: RefCell::new(self.1) })
     }
 }
 
 impl Socket {
     pub fn new(stream: Stream) -> Socket {
-        Socket { stream: RefCell::new(stream), tls: RefCell::new(None) }
+        Socket { stream: Arc::new(Mutex::new(stream)), tls: RefCell::new(None) }
     }
 
     /// Takes it from this thread's event loop, for another's.
     pub fn detach(self) -> io::Result<DetachedSocket> {
-        match self.stream.into_inner() {
+        match Arc::into_inner(self.stream).expect("it is shared only after the login").into_inner()
+        {
             Either::Left(stream) => Ok(DetachedSocket(stream.into_std()?, self.tls.into_inner())),
             Either::Right(_) => Err(io::ErrorKind::Unsupported.into()),
         }
     }
 
+    pub fn share(&self) -> Weak<Mutex<Stream>> {
+        Arc::downgrade(&self.stream)
+    }
+
     pub fn keep_warm(&self) {
+        keep_warm(&*self.stream);
         if let Some(tls) = self.tls.borrow().as_deref() {
             keep_warm::<ServerConnection>(tls);
         }
     }
 
     /// `None` for a client within this process.
-    pub fn tcp(&self) -> Option<Ref<'_, TcpStream>> {
-        let tcp = Ref::filter_map(self.stream.borrow(), |stream| match stream {
+    pub fn tcp(&self) -> Option<MappedMutexGuard<'_, TcpStream>> {
+        let tcp = MutexGuard::try_map(self.stream.lock(), |stream| match stream {
             Either::Left(stream) => Some(stream),
             Either::Right(_) => None,
         });
@@ -105,7 +113,7 @@ impl Socket {
 
     /// Reads at least one byte. The end of the stream is an error.
     fn poll_read(&self, context: &mut Context<'_>, space: &mut [u8]) -> Poll<io::Result<usize>> {
-        let mut stream = Polled { stream: &mut self.stream.borrow_mut(), context };
+        let mut stream = Polled { stream: &mut self.stream.lock(), context };
         let count = match self.tls.borrow_mut().as_mut() {
             None => ready!(would_block_as_pending(stream.read(space)))?,
             Some(tls) => loop {
@@ -134,7 +142,7 @@ impl Socket {
         context: &mut Context<'_>,
         bytes: &mut &[u8],
     ) -> Poll<io::Result<()>> {
-        let mut stream = Polled { stream: &mut self.stream.borrow_mut(), context };
+        let mut stream = Polled { stream: &mut self.stream.lock(), context };
         let mut tls = self.tls.borrow_mut();
         loop {
             if let Some(tls) = tls.as_mut() {
@@ -163,8 +171,7 @@ impl Socket {
                 tls.send_close_notify();
             }
             self.write_all(&[]).await?;
-            poll_fn(|context| Pin::new(&mut *self.stream.borrow_mut()).poll_shutdown(context))
-                .await?;
+            poll_fn(|context| Pin::new(&mut *self.stream.lock()).poll_shutdown(context)).await?;
             let mut unread = vec![0; IDLE_BUFFER_BYTES];
             while poll_fn(|context| self.poll_read(context, &mut unread)).await.is_ok() {}
             io::Result::Ok(())

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tidepool_txn::Interrupt;
-use tokio::net::TcpStream;
+
+use crate::Holder;
 
 /// One connection's way past admission control.
 pub trait Turnstile {
@@ -18,8 +19,8 @@ pub trait Turnstile {
     /// The connection is ready for its client's next request, which `interrupt` may stop.
     fn expect_request(&self, _interrupt: &Arc<Interrupt>) {}
 
-    /// Comes before each `ReadyForQuery`, with the socket if the session holds advisory locks of its own.
-    fn note_advisory_locks(&self, _holder: Option<(&TcpStream, &Arc<Interrupt>)>) {}
+    /// Comes once, before the session's first statement.
+    fn note_login(&self, _holder: Holder) {}
 
     /// The connection is between transactions, and in no queue.
     fn leave(&self);

@@ -11,11 +11,11 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::{Key, TreeId, planted};
+use tidepool_base::{Incarnation, Key, TreeId, planted};
 use tidepool_catalog::ObjectId;
 use tidepool_txn::{EngineError, LockMode, RowKey, Transaction, Verified, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value};
@@ -69,6 +69,8 @@ pub(crate) struct AdvisoryLocks {
     holder: Option<Transaction>,
     /// There is one for as long as there is a holder.
     sentry: Option<Sentry>,
+    /// The holder's node, for [`Tenure`].
+    keeper: Arc<Mutex<Option<Incarnation>>>,
     /// How often the holder has locked each key, in each mode.
     held: BTreeMap<(RowKey, LockMode), u32>,
     /// Those taken for the open transaction, which would otherwise wait for the holder for ever.
@@ -90,10 +92,15 @@ impl AdvisoryLocks {
             activity,
             holder: None,
             sentry: None,
+            keeper: Arc::default(),
             held: BTreeMap::new(),
             lent: Vec::new(),
             shown: Vec::new(),
         }
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        Tenure(Arc::downgrade(&self.keeper))
     }
 
     pub fn holds_any(&self) -> bool {
@@ -168,8 +175,10 @@ impl AdvisoryLocks {
             }
             _ => {}
         }
-        self.holder.take_if(|_| self.held.is_empty());
-        self.sentry.take_if(|_| self.holder.is_none());
+        if self.held.is_empty() {
+            (self.holder, self.sentry) = (None, None);
+            *self.keeper.lock() = None;
+        }
         Ok(())
     }
 
@@ -258,6 +267,7 @@ impl AdvisoryLocks {
                 Sentry::post(holder.engine().clone(), Some(holder.id()), PATIENCE, end_session)
             });
             self.holder = Some(holder.clone());
+            *self.keeper.lock() = Some(holder.id().node);
             let count = self.held.entry((key.clone(), mode)).or_default();
             *count += 1;
             if *count == 1
@@ -287,6 +297,16 @@ impl AdvisoryLocks {
             _ => {}
         }
         self.release(key, mode).await.map(|()| true)
+    }
+}
+
+/// Tells any thread whether a session holds advisory locks of its own.
+pub struct Tenure(Weak<Mutex<Option<Incarnation>>>);
+
+impl Tenure {
+    /// The incarnation on whose lease the locks depend, if there are any.
+    pub fn keeper(&self) -> Option<Incarnation> {
+        *self.0.upgrade()?.lock()
     }
 }
 

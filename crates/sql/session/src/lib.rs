@@ -52,6 +52,7 @@ mod views;
 mod vouching;
 
 pub use activity::{Activity, AdvisoryLock};
+pub use advisory::Tenure;
 pub use client::{Client, Columns, Formats, Keepalive, Outcome, Severity, Status, Tag};
 #[cfg(feature = "simulated-clock")]
 pub use clock::simulated::start_simulated_clock;

@@ -249,8 +249,8 @@ impl Session {
         self.status() == Status::Idle && !self.advisory.holds_any()
     }
 
-    pub fn holds_advisory_locks(&self) -> bool {
-        self.advisory.holds_any()
+    pub fn tenure(&self) -> crate::Tenure {
+        self.advisory.tenure()
     }
 
     /// How long the client may now stay silent.

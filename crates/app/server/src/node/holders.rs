@@ -3,38 +3,24 @@
 //! A session's own sentry does that with an error (`sql/session/src/vouching.rs`). But it can't run while
 //! a neighbour is in one long function, and the lock's next holder waits only a fixed time.
 
-use std::net::{Shutdown, TcpStream};
-use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::{Incarnation, Moment};
-use tidepool_txn::{EngineError, Interrupt};
+use tidepool_base::Incarnation;
+use tidepool_pgwire::Holder;
 
 /// Longer than a sentry's patience, and shorter than the next holder's wait.
 const PATIENCE: Duration = Duration::from_millis(560);
 
-pub(super) struct Holder {
-    socket: TcpStream,
-    interrupt: Arc<Interrupt>,
-    since: Moment,
-}
-
-/// Those of one thread.
+/// All the sessions of one thread, since each may tell its client of a lock in the middle of any step.
 #[derive(Default)]
 pub(super) struct Holders(Mutex<Vec<Weak<Holder>>>);
 
 impl Holders {
-    /// It is listed for as long as the result is kept. There is none if descriptors have run out.
-    pub fn add(
-        &self,
-        now: Moment,
-        socket: impl AsFd,
-        interrupt: &Arc<Interrupt>,
-    ) -> Option<Arc<Holder>> {
-        let socket = socket.as_fd().try_clone_to_owned().ok()?.into();
-        let holder = Arc::new(Holder { socket, interrupt: interrupt.clone(), since: now });
+    /// It is listed for as long as the result is kept.
+    pub fn add(&self, holder: Holder) -> Arc<Holder> {
+        let holder = Arc::new(holder);
         let mut all = self.0.lock();
         if all.len() == all.capacity() {
             all.retain(|it| it.strong_count() > 0);
@@ -42,17 +28,17 @@ impl Holders {
             all.reserve(left);
         }
         all.push(Arc::downgrade(&holder));
-        Some(holder)
+        holder
     }
 
-    /// Ends those that had their locks by `lapse`. If the thread `is_held_up`, a hang-up is all that they can be told.
-    pub fn end(&self, lapse: Moment, is_held_up: bool) {
+    /// Ends those whose locks are not from `leased`. If the thread `is_held_up`, a hang-up is all that they can be told.
+    pub fn end(&self, leased: Option<Incarnation>, is_held_up: bool) {
         // The supervisor waits for no shard, and comes back with its next tick.
         let Some(all) = self.0.try_lock() else { return };
-        for holder in all.iter().filter_map(Weak::upgrade).filter(|it| it.since <= lapse) {
-            holder.interrupt.raise(EngineError::Terminated);
+        for holder in all.iter().filter_map(Weak::upgrade).filter(|it| it.is_stale(leased)) {
+            holder.terminate();
             if is_held_up {
-                _ = holder.socket.shutdown(Shutdown::Both);
+                holder.try_hang_up();
             }
         }
     }
@@ -62,25 +48,19 @@ impl Holders {
 #[derive(Default)]
 pub(super) struct Lapses {
     member: Option<Incarnation>,
-    /// When the present one began, and how long it has lasted.
-    present: Option<(Moment, Duration)>,
+    /// How long the present one has lasted.
+    present: Duration,
 }
 
 impl Lapses {
-    /// `leased` is the incarnation that has a lease now. Returns when the lapse began, once that is too long ago.
-    pub fn tick(
-        &mut self,
-        now: Moment,
-        interval: Duration,
-        leased: Option<Incarnation>,
-    ) -> Option<Moment> {
-        let is_seen_to = self.present.is_some_and(|(_, length)| length > 2 * PATIENCE);
+    /// `leased` is the incarnation that has a lease now. Returns whether the lapse began too long ago.
+    pub fn tick(&mut self, interval: Duration, leased: Option<Incarnation>) -> bool {
+        let is_seen_to = self.present > 2 * PATIENCE;
         if leased.is_some() && (self.member.is_none() || self.member == leased || is_seen_to) {
-            *self = Lapses { member: leased, present: None };
-            return None;
+            *self = Lapses { member: leased, present: Duration::ZERO };
+            return false;
         }
-        let (start, length) = self.present.get_or_insert((now, Duration::ZERO));
-        *length += interval;
-        (*length > PATIENCE).then_some(*start)
+        self.present += interval;
+        self.present > PATIENCE
     }
 }

@@ -94,9 +94,9 @@ impl Supervision {
             let supervisor = self.process.supervisor.lock();
             supervisor.incarnation().filter(|_| now() < supervisor.lease_until())
         };
-        if let Some(lapse) = lapses.tick(now(), TICK, leased) {
+        if lapses.tick(TICK, leased) {
             for hub in self.process.hubs.iter() {
-                hub.vitals.holders.end(lapse, hub.vitals.is_stuck());
+                hub.vitals.holders.end(leased, hub.vitals.is_stuck());
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_testbed::{eventually, rows, sqlstate};
+use tidepool_testbed::{describe, eventually, rows, sqlstate};
 
 use crate::control::behind_relays;
 use crate::greedy_clients::raw;
@@ -33,15 +33,32 @@ fn it_is_evicted_refuses_its_clients_and_returns_once_it_is_near() {
 fn the_holder_of_an_advisory_lock_is_cut_off_though_its_thread_is_in_a_long_function() {
     let cluster = start("--nodes 2 --threads 1");
     let (relays, _running) = behind_relays(&cluster, "node1");
-    let [mut holder, mut neighbour] = [1, 1].map(|node| raw(&cluster, node));
+    let [mut holder, mut unsynced, mut neighbour] = [1; 3].map(|node| raw(&cluster, node));
     holder.query("SELECT pg_advisory_lock(1)").lines();
+    unsynced.extended("SELECT pg_advisory_lock(2)").message(b'H', &[]).send();
+    while describe(&unsynced.receive().unwrap()).as_deref() != Some("SELECT 1") {}
     let long_call = "SELECT length(to_tsvector(repeat('running dogs ', 1000000))::text)";
     assert!(neighbour.query(long_call).send().is_silent_for(Duration::from_millis(200)));
 
     relays.iter().for_each(|relay| relay.set_delay(Duration::from_millis(130)));
     assert!(!holder.is_silent_for(Duration::from_secs(60)));
+    assert!(!unsynced.is_silent_for(Duration::from_secs(60)));
     assert!(
         neighbour.is_silent_for(Duration::from_millis(1)),
         "the holder had to wait for the function"
     );
+}
+
+#[test]
+fn being_ready_to_cut_off_holders_takes_no_descriptors() {
+    let cluster = start("--nodes 1 --threads 1");
+    let folder = format!("/proc/{}/fd", cluster.process("node0").find().unwrap());
+    let descriptors = || std::fs::read_dir(&folder).unwrap().count();
+    let mut holders = [0; 40].map(|node| raw(&cluster, node));
+    let before = descriptors();
+    for holder in &mut holders {
+        let answer = holder.query("SELECT pg_advisory_lock_shared(1)").lines();
+        assert_eq!(answer.last().unwrap(), "SELECT 1");
+    }
+    assert!(descriptors() < before + holders.len() / 2);
 }

@@ -20,15 +20,13 @@ use std::time::Duration;
 
 use tidepool_base::{Moment, TransactionId, keep_warm};
 use tidepool_net::now;
-use tidepool_pgwire::Turnstile;
+use tidepool_pgwire::{Holder, Turnstile};
 use tidepool_txn::Interrupt;
-use tokio::net::TcpStream;
 
 use self::background::{Background, Sharer, Turn};
 use self::jams::Jams;
 pub(super) use self::jams::{LONG_WAIT, LongWaits};
 use self::queue::{Client, Queue, Strain};
-use super::holders::Holder;
 use super::hub::Hub;
 
 /// Once clients have had this much of a round, new transactions wait for the next.
@@ -288,10 +286,8 @@ impl Turnstile for Seat {
         self.admission.state.borrow_mut().ended_request = true;
     }
 
-    fn note_advisory_locks(&self, holder: Option<(&TcpStream, &Arc<Interrupt>)>) {
-        let (listed, holders) = (self.holder.take(), &self.admission.hub.vitals.holders);
-        let list = |(socket, interrupt)| listed.or_else(|| holders.add(now(), socket, interrupt));
-        self.holder.set(holder.and_then(list));
+    fn note_login(&self, holder: Holder) {
+        self.holder.set(Some(self.admission.hub.vitals.holders.add(holder)));
     }
 
     fn leave(&self) {
