@@ -24,7 +24,9 @@ fn an_unknown_outcome_ends_only_a_session_whose_state_depends_on_it() {
         ("LISTEN news", "NOTIFY news", "COMMIT", "ERROR"),
     ] {
         let server = TestServer::start();
-        let mut client = server.connect();
+        let (mut client, mut listener) = (server.connect(), server.connect());
+        // A channel's first LISTEN on a node needs a commit of its own, which would fail first.
+        listener.query("LISTEN news").lines();
         client.query(&format!("CREATE TABLE ledger (id int); {before}")).lines();
         client.query(&format!("BEGIN; INSERT INTO ledger VALUES (1); {change}")).lines();
         server.ask(MemoryEngine::lose_sequencer);
