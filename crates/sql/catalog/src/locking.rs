@@ -89,11 +89,12 @@ impl CatalogSession {
             hold(object.table_lock(), TableLockMode::Exclusive).await?;
         } else {
             hold(object.table_lock(), TableLockMode::Shared).await?;
-            if excluded >= Excluded::Writers {
-                hold(object.writers_lock(), TableLockMode::Exclusive).await?;
-            }
+            // A row locker that it waits for may go on to write, and a writer needs no second lock to lock rows.
             if excluded >= Excluded::RowLockers {
                 hold(object.row_lockers_lock(), TableLockMode::Exclusive).await?;
+            }
+            if excluded >= Excluded::Writers {
+                hold(object.writers_lock(), TableLockMode::Exclusive).await?;
             }
         }
         hold(object.definition_lock(), TableLockMode::Exclusive).await?;

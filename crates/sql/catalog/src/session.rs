@@ -188,7 +188,9 @@ impl CatalogSession {
             return Err(self.being_scanned(*scanned));
         }
         let mut version = None;
-        for &table_lock in table_locks {
+        for &table_lock in
+            table_locks.iter().filter(|it| !crate::table_locks::is_implied(**it, transaction))
+        {
             version = transaction.try_enter(table_lock)?;
             if version.is_none() {
                 transaction.fix_lent_snapshot().await?;

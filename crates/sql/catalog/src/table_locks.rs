@@ -27,6 +27,11 @@ pub(crate) fn for_name(database: ObjectId, schema: ObjectId, name: &str) -> Tabl
     hashed_lock(NAMES, &[place.as_flattened(), name.as_bytes()].concat())
 }
 
+/// Whoever keeps out a table's row lockers waits for its writers too.
+pub(crate) fn is_implied(lock: TableLock, transaction: &tidepool_txn::Transaction) -> bool {
+    lock.space == ROW_LOCKERS && transaction.has_entered(TableLock { space: WRITERS, ..lock })
+}
+
 pub(crate) fn is_for_defining(lock: &TableLock) -> bool {
     [NAMES, DEFINITIONS].contains(&lock.space)
 }

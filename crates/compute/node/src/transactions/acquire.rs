@@ -831,6 +831,21 @@ impl Transaction {
         self.work = Work::Acquiring(acquisition);
     }
 
+    /// For a commit that has got all its claims.
+    pub fn abandon_claims(
+        &mut self,
+        shard: &mut Services,
+        commit: Commit,
+        claims: Vec<Item>,
+        error: EngineError,
+    ) {
+        // A new acquisition would forget that they are granted.
+        let empty = Acquisition::new(Purpose::Commit(commit), Vec::new(), WaitPolicy::Wait);
+        let acquisition = Acquisition { items: claims, stop: Some(Err(error)), ..empty };
+        self.watch.note_stop(shard.now, error);
+        self.abandon_locks(shard, acquisition);
+    }
+
     /// Gives back all that the request took, and then replies.
     fn abandon_locks(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
         acquisition.first = self.take_tickets(acquisition.items.len());

@@ -90,9 +90,13 @@ pub struct Committing {
 impl Committing {
     /// The commit as it was before it made its claims.
     pub fn into_acquisition(self) -> Acquisition {
-        let Committing { writes, reads, is_tentative, claims, .. } = self;
-        let commit = Commit { writes, reads, is_tentative, ..Commit::default() };
+        let (commit, claims) = self.into_parts();
         Acquisition::new(Purpose::Commit(commit), claims, WaitPolicy::Wait)
+    }
+
+    pub fn into_parts(self) -> (Commit, Vec<Item>) {
+        let Committing { writes, reads, is_tentative, claims, .. } = self;
+        (Commit { writes, reads, is_tentative, ..Commit::default() }, claims)
     }
 
     fn release_required(&mut self, shard: &mut Services, id: TransactionId, parting: &mut Parting) {
@@ -105,6 +109,11 @@ impl Committing {
 
     pub fn may_wait_for_others(&self) -> bool {
         matches!(self.stage, Stage::Following | Stage::Validating)
+    }
+
+    /// Whether its transaction stays open if it is stopped now.
+    pub fn may_be_turned_down(&self) -> bool {
+        self.is_tentative && self.stage == Stage::Following
     }
 
     /// Where each write is locked. Events are not.

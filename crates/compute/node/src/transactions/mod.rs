@@ -409,6 +409,10 @@ impl Transaction {
                 self.watch.note_stop(shard.now, error);
                 return self.stop_acquiring(shard, acquisition, error);
             }
+            Work::Committing(committing) if committing.may_be_turned_down() => {
+                let (commit, claims) = committing.into_parts();
+                return self.abandon_claims(shard, commit, claims, error);
+            }
             Work::Committing(committing) if committing.may_wait_for_others() => {
                 self.work = Work::Committing(committing);
                 return self.abort_commit(shard, error);

@@ -192,8 +192,7 @@ impl Item {
 pub fn record_of(columns: &[Column]) -> Arc<RecordType> {
     let field = |column: &Column| (column.name.clone(), column.value.data_type.clone());
     let collations = columns.iter().map(|it| it.value.collation.oid()).collect();
-    let domains = columns.iter().map(|it| it.domain.map(|id| id.0)).collect();
-    RecordType::collated(columns.iter().map(field).collect(), collations).with_domains(domains)
+    RecordType::collated(columns.iter().map(field).collect(), collations)
 }
 
 impl Binder<'_> {

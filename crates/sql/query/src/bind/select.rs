@@ -336,7 +336,11 @@ impl Binder<'_> {
             // As in PostgreSQL, these run before the row is locked, and again if it has changed by then.
             let mut calls = Vec::new();
             let may_write = |it: &Expr| it.calls_functions() && it.calls_volatile();
-            for target in targets.iter_mut().filter(|it| may_write(&it.value.expr)) {
+            let count =
+                targets.iter().rposition(|it| may_write(&it.value.expr)).map_or(0, |at| at + 1);
+            // Those to their left keep their turns.
+            let is_in_turn = |it: &Expr| it.volatility() != tidepool_types::Volatility::Immutable;
+            for target in targets[..count].iter_mut().filter(|it| is_in_turn(&it.value.expr)) {
                 self.compute(target, &mut calls);
             }
             calls.iter().for_each(|(slot, expr)| lock.repeat(Redo::Compute(*slot, expr.clone())));

@@ -168,8 +168,7 @@ impl<'a> Compiler<'a> {
     /// An expression, which may also be a SELECT without its first word.
     pub fn expression(&self, text: &str, target: Option<Type>) -> Result<Expr> {
         tidepool_query::parse_as(text, ParserOptions::PLPGSQL_EXPR)?;
-        let node = tidepool_query::parse_expression(text)
-            .or_else(|_| tidepool_query::parse_expression(&format!("(SELECT {text})")))?;
+        let node = tidepool_query::parse_expression(text).or_else(|_| implied_subquery(text))?;
         // Rows are converted field by field, once their fields are known.
         let target = target.filter(|target| !matches!(target, Type::Record(_)));
         // PostgreSQL takes a bare literal for text, and casts it each time.
@@ -705,4 +704,13 @@ pub(super) fn name_parts(node: &NodeEnum) -> Option<Vec<&str>> {
         _ => None,
     });
     parts.collect()
+}
+
+/// For an expression that has a FROM or the like. The subquery has no location, since no one wrote it.
+fn implied_subquery(text: &str) -> Result<NodeEnum> {
+    let mut node = tidepool_query::parse_expression(&format!("(SELECT {text})"))?;
+    if let NodeEnum::SubLink(link) = &mut node {
+        link.location = -1;
+    }
+    Ok(node)
 }

@@ -362,7 +362,9 @@ impl<'call> Frame<'call> {
                 let value = Box::pin(expression.evaluate(self.session, &self.values)).await?;
                 self.session.calls.constants.offer(&expression, &value);
                 if expression.has_subquery() {
-                    self.row_count = 1;
+                    let is_implied =
+                        matches!(node, tidepool_query::NodeEnum::SubLink(it) if it.location < 0);
+                    self.row_count = u64::from(!(is_implied && value.is_null()));
                 }
                 value
             }

@@ -83,8 +83,9 @@ impl Campaign {
         let (is_current, archive) =
             (followed == self.cluster.folders(), text(&self.cluster.archive));
         // A standby is slower than the peak, and `--from` would have it catch up first.
-        let caught_up =
-            (!self.plan.has_peak()).then(|| cluster.tool(&["promote", "--from", &archive]));
+        let mut promote = vec!["promote", "--from", &archive];
+        promote.extend((!has_all_been_archived).then_some("--accept-loss"));
+        let caught_up = (!self.plan.has_peak()).then(|| cluster.tool(&promote));
         // `--from` may be refused only for a later folder, and the standby must then take over without it.
         let may_be_refused = |error: &anyhow::Error| {
             followed != self.cluster.folders()
