@@ -1,0 +1,58 @@
+"""`go-back` reopens PostgreSQL with a policy, a default privilege or a privilege on a type that tidepool took away.
+
+Cause: it compares none of these.
+
+Should: stop, as it does for a privilege on a table, or take the right away there too.
+"""
+
+from _moving import SMALL, cut_over, go_back, old
+from _postgres import postgres
+from harness import Cluster, main, same
+
+
+def run(give, take, has_it):
+    with postgres() as source, Cluster(**SMALL) as cluster:
+        source.ok(f"""create user app; create user teller; create table accounts (id int primary key);
+            alter table accounts owner to app, enable row level security; {give}""")
+        assert cut_over(cluster, "--way-back")[0]
+        assert cluster.connect().one(f"{take}; select {has_it}") == "f"
+        has_returned, said = go_back(cluster)
+        if has_returned:
+            same(f"on PostgreSQL, {has_it}", old().one(f"select {has_it}"), "f")
+        else:
+            assert "--accept-old-rights" in said, "go-back failed for another reason"
+
+
+def policy():
+    run(
+        "create policy everything on accounts to teller using (true)",
+        "drop policy everything on accounts",
+        "exists (table pg_policy)",
+    )
+
+
+def default_privilege():
+    run(
+        "alter default privileges for role app grant select on tables to teller",
+        "alter default privileges for role app revoke select on tables from teller",
+        "exists (table pg_default_acl)",
+    )
+
+
+def privilege_on_a_type():
+    run(
+        "create type grade as enum ('a'); revoke usage on type grade from public; grant usage on type grade to teller",
+        "revoke usage on type grade from teller",
+        "exists (select from pg_type where typacl::text ~ 'teller')",
+    )
+
+
+def control():
+    run(
+        "grant select on accounts to teller",
+        "revoke select on accounts from teller",
+        "has_table_privilege('teller', 'accounts', 'select')",
+    )
+
+
+main(policy, default_privilege, privilege_on_a_type, control)
