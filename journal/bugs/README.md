@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
+Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -95,6 +95,7 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
 | stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
 | stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
+| stop | [A change of key ended a standby that was behind](change-of-key-ends-a-standby-that-is-behind.md) | fixed |
 | stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |
 | stop | [A database's default role kept a standby from ending its readers](database-role-disarmed-the-standby.md) | fixed |
 | stop | [DROP DATABASE stranded a transaction that was prepared meanwhile](dropped-database-stranded-a-prepared-transaction.md) | fixed |
@@ -107,8 +108,10 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [Forgotten prepared transactions outgrew the nodes' memory](prepared-transactions-outgrew-memory.md) | fixed |
 | stop | [`promote` and `standby` had to reach every node](promote-needed-every-node.md) | fixed |
 | stop | [`promote` still had to reach every node, to renumber it](renumbering-needed-every-node.md) | fixed |
+| stop | [A segment that was written anew stopped the standby](rewritten-segment-stops-the-standby.md) | fixed |
 | stop | [A rolling restart broke the archive](rolling-restart-broke-the-archive.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
+| stop | [A standby needed its old folder to cross to a new one](standby-needs-the-old-folder-to-cross.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
 | promise | [A bad sector in the archive passed for cold storage](bad-sector-passed-for-cold-storage.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
@@ -243,6 +246,7 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [NOWAIT and SKIP LOCKED failed for a shared increment that they did not need](shared-increment-refuses-free-rows.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
+| promise | [A cancel ended the transaction of a tentative commit](tentative-commit-ended-at-a-cancel.md) | fixed |
 
 ## feed
 
@@ -375,6 +379,7 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
+| loss | [A small INSERT into many partitions ended a slot](insert-into-many-partitions-ends-a-slot.md) | fixed |
 | loss | [A large write was not sent if its own transaction had published the table](large-write-after-publishing-is-lost.md) | fixed |
 | loss | [Whether rows that were loaded before their table was published were sent depended on their number](load-before-publishing-is-lost.md) | fixed |
 | loss | [A load that was under way was in neither a new slot's snapshot nor its stream](load-in-flight-misses-a-new-slot.md) | fixed |
@@ -408,6 +413,7 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A dump lost a procedure that says ON CONFLICT ON CONSTRAINT](dump-lost-a-procedure-that-names-a-constraint.md) | fixed |
 | wrong | [A dump gave a view's columns the names that its query would have](dump-lost-the-column-names-of-views.md) | fixed |
 | wrong | [A view whose tables had grown was dumped as another view](dump-of-a-view-whose-tables-had-grown.md) | fixed |
+| wrong | [An UPDATE passed over an empty partition that lacked a replica identity](empty-partition-needs-no-replica-identity.md) | fixed |
 | wrong | [The feed joined one row's old key to another's new one](feed-pairs-the-wrong-rows.md) | fixed |
 | wrong | [Deleted rows were back after a cutover](follow-misses-deletes-under-another-identity.md) | fixed |
 | wrong | [A return undid a migration of triggers, row security or owners](go-back-undoes-a-migration.md) | fixed |
@@ -437,8 +443,10 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
 | stop | [Increments of a wide row exhausted one node after another](increments-of-a-wide-row-exhaust-every-node.md) | fixed |
+| stop | [One commit of many increments exhausted each capturing node in turn](increments-of-narrow-rows-exhaust-every-node.md) | fixed |
 | stop | [A cutover or a return left both sides closed](moves-left-both-sides-closed.md) | fixed |
 | stop | [New partitions with a foreign key between them ended an import](new-partitions-were-attached-by-name.md) | fixed |
+| stop | [Two prepared increments could never be committed once their row had grown](prepared-increments-block-each-other.md) | fixed |
 | stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
 | stop | [A purge of wide rows overfilled the cache](purge-of-wide-rows-overfills-the-cache.md) | fixed |
 | stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
@@ -671,6 +679,7 @@ Of 728: 701 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
 | wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
+| wrong | [Fixes of small answers and of EXCLUSIVE MODE brought four bugs](fixes-of-small-answers-brought-bugs.md) | fixed |
 | wrong | [Fixes of the binder and of copied definitions brought five bugs](fixes-of-the-binder-brought-bugs.md) | fixed |
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |

@@ -1,4 +1,4 @@
-"""An UPDATE of an empty partitioned table succeeds, though a publication lacks a partition's replica identity.
+"""An UPDATE by the partition key that finds no row succeeds, though a publication lacks a partition's replica identity.
 
 Cause (read): if only some partitions lack one, `check_replica_identity` refuses only as it comes to one of their rows.
 
@@ -16,7 +16,7 @@ def run(rows):
             create table payments_2 partition of payments for values from (100) to (200);
             insert into payments select generate_series(1, {rows}), 100;
             create publication large for table payments_1 where (amount > 99)""")
-        same("the UPDATE's error", client.query("update payments set amount = 1")[-1].state, "42P10")
+        same("the UPDATE's error", client.query("update payments set amount = 1 where id < 50")[-1].state, "42P10")
 
 
 def empty():
