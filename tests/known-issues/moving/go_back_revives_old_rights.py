@@ -1,6 +1,6 @@
-"""`go-back` reopens PostgreSQL with a policy, a default privilege or a privilege on a type that tidepool took away.
+"""`go-back` reopens PostgreSQL with a policy's condition or a privilege on a type that tidepool took away.
 
-Cause: it compares none of these.
+Cause: it compares neither.
 
 Should: stop, as it does for a privilege on a table, or take the right away there too.
 """
@@ -26,16 +26,8 @@ def run(give, take, has_it):
 def policy():
     run(
         "create policy everything on accounts to teller using (true)",
-        "drop policy everything on accounts",
-        "exists (table pg_policy)",
-    )
-
-
-def default_privilege():
-    run(
-        "alter default privileges for role app grant select on tables to teller",
-        "alter default privileges for role app revoke select on tables from teller",
-        "exists (table pg_default_acl)",
+        "alter policy everything on accounts using (id = 1)",
+        "exists (select from pg_policies where qual = 'true')",
     )
 
 
@@ -55,4 +47,4 @@ def control():
     )
 
 
-main(policy, default_privilege, privilege_on_a_type, control)
+main(policy, privilege_on_a_type, control)
