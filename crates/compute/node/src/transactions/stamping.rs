@@ -3,7 +3,7 @@
 //! A commit asks *early*, beside its claims, which saves it a round trip. It keeps that timestamp
 //! if it lies above the floor of every grant (`compute/cache/src/floor.rs`), and otherwise asks again.
 
-use tidepool_base::{Timestamp, planted};
+use tidepool_base::{Epoch, Timestamp, planted};
 use tidepool_cache::Ticket;
 
 use crate::services::Services;
@@ -14,6 +14,8 @@ use crate::transactions::{Transaction, Work};
 pub struct Early {
     /// Which of its transaction's commits asked for it.
     ticket: Ticket,
+    /// No answer comes in a later one.
+    era: Epoch,
     timestamp: Option<Timestamp>,
     /// The highest of the answers' floors so far.
     floor: Timestamp,
@@ -25,7 +27,8 @@ impl Transaction {
             return;
         }
         let ticket = self.take_tickets(1);
-        self.early = Some(Early { ticket, timestamp: None, floor: Timestamp::ZERO });
+        let era = shard.standing.view.era;
+        self.early = Some(Early { ticket, era, timestamp: None, floor: Timestamp::ZERO });
         shard.stamps.want_commit(self.id.number, ticket);
     }
 
@@ -46,6 +49,8 @@ impl Transaction {
 
     /// For a commit that holds all its locks.
     pub fn stamp(&mut self, shard: &mut Services) {
+        let era = shard.standing.view.era;
+        assert!(self.early.is_none_or(|it| it.era == era), "an early timestamp outlived its era");
         match self.early {
             Some(Early { timestamp: None, .. }) => {}
             Some(Early { timestamp: Some(timestamp), floor, .. }) if timestamp > floor => {
