@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidepool_base::Moment;
 
 use crate::map::Version;
-use crate::protocol::{RUN_BYTES, Request, Ticket};
+use crate::protocol::{PageCopy, RUN_BYTES, Request, Response, Ticket};
 use crate::{Seat, Slice};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -26,14 +26,16 @@ const SLOWEST_BYTES_PER_MILLISECOND: usize = 8 << 10;
 const SILENCE: Duration = Duration::from_millis(100);
 /// One that does for this long may be dead, where another that lags is only busy.
 const HESITATION: Duration = Duration::from_millis(30);
-/// What a read of a page is expected to bring back.
+/// What a read of a page is expected to bring back, until replies show that pages are smaller.
 const PAGE_BYTES: usize = 4 << 10;
+const LEAST_PAGE_BYTES: usize = 128;
 const MAX_GATHERED_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Channel {
     /// For reads of pages, and for all else.
     flows: [Flow; 2],
+    page_size: PageSize,
     next_call: u64,
     /// Above the number of every reply so far.
     next_reply: u64,
@@ -86,6 +88,30 @@ struct Setback {
     retry: Option<u64>,
 }
 
+/// A moving average of the pages that the store has sent. If small ones counted as [`PAGE_BYTES`],
+/// reads would queue for a window that is nearly empty, and over a slow link for seconds.
+#[derive(Clone, Copy)]
+struct PageSize(usize);
+
+impl Default for PageSize {
+    fn default() -> PageSize {
+        PageSize(PAGE_BYTES)
+    }
+}
+
+impl PageSize {
+    fn note(&mut self, bytes: usize) {
+        self.0 = ((7 * self.0 + bytes) / 8).clamp(LEAST_PAGE_BYTES, PAGE_BYTES);
+    }
+
+    fn share_of_window(self, request: &Request) -> usize {
+        match request {
+            Request::ReadPage { with_bytes: true, .. } => self.0,
+            _ => cost(request),
+        }
+    }
+}
+
 /// Reads count by what they bring back, so that the window bounds replies too.
 fn cost(request: &Request) -> usize {
     match request {
@@ -100,12 +126,19 @@ impl Flow {
         !self.queue.is_empty() && !self.is_gathering && self.in_flight_bytes < window_bytes
     }
 
-    fn start_call(&mut self, number: u64, window_bytes: usize) -> Vec<(Ticket, Request)> {
+    fn start_call(
+        &mut self,
+        number: u64,
+        window_bytes: usize,
+        page_size: PageSize,
+    ) -> Vec<(Ticket, Request)> {
         // Several calls to a window, so that the store works on one while the next travels.
         let room = (window_bytes - self.in_flight_bytes).min(window_bytes.div_ceil(4));
         let (mut count, mut bytes) = (0, 0);
         while bytes < room && count < self.queue.len() {
-            bytes += cost(&self.queue[count].1);
+            let (_, request) = &self.queue[count];
+            bytes += page_size.share_of_window(request);
+            self.queued_bytes -= cost(request);
             count += 1;
         }
         if let Some(setback) = &mut self.setback {
@@ -113,7 +146,6 @@ impl Flow {
         }
         self.in_flight.push_back((number, bytes));
         self.in_flight_bytes += bytes;
-        self.queued_bytes -= bytes;
         self.queue.drain(..count).collect()
     }
 
@@ -228,7 +260,14 @@ impl Channel {
         self.last_call = Some(now);
         self.waiting_since.get_or_insert(now);
         let flow = self.flows.iter_mut().find(|flow| flow.has_call(window_bytes));
-        (number, flow.map(|flow| flow.start_call(number, window_bytes)).unwrap_or_default())
+        let requests = flow.map(|flow| flow.start_call(number, window_bytes, self.page_size));
+        (number, requests.unwrap_or_default())
+    }
+
+    pub fn note_response(&mut self, response: &Response) {
+        if let Response::Page(PageCopy::Sent(piece)) = response {
+            self.page_size.note(piece.bytes.len());
+        }
     }
 
     /// Whether a reply with this number is awaited, or is later than all before it.
@@ -271,7 +310,30 @@ impl Channel {
 
 #[cfg(test)]
 mod tests {
+    use tidepool_base::{PageId, TreeId};
+
     use super::*;
+
+    #[test]
+    fn the_window_holds_as_many_reads_as_their_replies_would_fill() {
+        const WINDOW_BYTES: usize = 8 << 10;
+        let mut channel = Channel::default();
+        let reads_at_once = [256, 0, 64 << 10].map(|page_bytes| {
+            (0..100).for_each(|_| channel.page_size.note(page_bytes));
+            for number in 0..100 {
+                let page = PageId { tree: TreeId(1), number };
+                channel.push(Ticket(1), Request::ReadPage { page, with_bytes: true }, false);
+            }
+            let mut reads = 0;
+            while channel.has_call(WINDOW_BYTES) {
+                reads += channel.start_call(Moment::ZERO, WINDOW_BYTES).1.len();
+            }
+            let last = channel.next_call - 1;
+            channel.finish_call(Moment::ZERO, last, last);
+            reads
+        });
+        assert_eq!(reads_at_once, [32, 64, 2]);
+    }
 
     #[test]
     fn a_store_that_answers_only_probes_is_overdue_until_the_request_gets_through() {

@@ -340,6 +340,7 @@ impl QuorumClient {
     ) {
         let (mut is_more_durable, mut last) = (false, None);
         for (ticket, response) in responses {
+            self.channel(lane, store).note_response(&response);
             let slice = match self.tasks.get(&ticket) {
                 Some(task) if task.lane == lane => task.slice,
                 None if ticket == OWN_LOG && lane == Lane::Log => self.own_slice(),
