@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
+Of 745: 718 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -312,6 +312,7 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |
 | promise | [A statement that had queued could take twice its `statement_timeout`](queued-statement-takes-two-timeouts.md) | fixed |
 | promise | [A wait for the definitions ignored timeouts and cancel requests](reading-definitions-ignored-timeouts.md) | fixed |
+| promise | [Reads of small pages queued for a window that was nearly empty](reads-queued-for-an-empty-window.md) | fixed |
 | promise | [On a slow network, rows overtook the leaves that were made for them](rows-overtake-their-tail.md) | fixed |
 | promise | [While most nodes were slow, one lost its lease or was evicted](slow-majority-costs-a-node-its-place.md) | no bug |
 | promise | [A node behind a slow link fetched its routes again and again](slow-node-fetched-its-routes-again-and-again.md) | fixed |
@@ -392,6 +393,7 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [`go-back` succeeded with other rows after a migration](way-back-diverges-after-a-schema-change.md) | fixed |
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
 | security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
+| security | [A return revived an old owner](go-back-revived-an-old-owner.md) | fixed |
 | security | [Roles could change the target while an import followed](import-leaves-the-target-open.md) | fixed |
 | security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
@@ -629,6 +631,8 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| wrong | [An unknown outcome left a session half changed](unknown-outcome-left-the-session-half-changed.md) | fixed |
+| stop | [Advisory locks used up a node's descriptors](advisory-locks-used-up-descriptors.md) | fixed |
 | stop | [A forwarded commit waited without bound](forwarded-commit-waits-without-bound.md) | fixed |
 | stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |
 | stop | [A node whose path passed only small packets was never evicted](node-passes-only-small-frames.md) | fixed |
@@ -636,6 +640,7 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [Sessions waited out the bound for the catalog one after another](sessions-wait-for-the-catalog-in-turn.md) | fixed |
 | stop | [Takers of a table lock starved its readers](table-lockers-starve-readers.md) | fixed |
 | promise | [Behind HAProxy, vanished clients kept their locks, and a demotion ended transactions](haproxy-breaks-two-promises.md) | fixed |
+| promise | [A holder that was answered at a Flush heard late of its lost lock](holder-answered-at-a-flush-heard-late.md) | fixed |
 | promise | [The holder of a lost advisory lock heard of it late](holder-of-an-advisory-lock-hears-late.md) | fixed |
 | promise | [On slow disks, one node's join ended every lease](join-on-slow-disks-ends-every-lease.md) | fixed |
 | promise | [A storm of logins cut off the superuser's](login-storm-cuts-off-the-superuser.md) | left |
@@ -718,6 +723,7 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
 | wrong | [After a rename, DDL missed another connection's temporary view](rename-hides-a-temporary-view.md) | fixed |
+| wrong | [A replaced function revived a stale index](replaced-function-revived-a-stale-index.md) | fixed |
 | wrong | [`old.tableoid` and `new.tableoid` named the parent](returning-named-the-parent.md) | fixed |
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
@@ -744,6 +750,7 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
 | wrong | [An upgrade left an index on a mended function stale](upgrade-leaves-a-function-index-stale.md) | fixed |
+| wrong | [An upgrade rebuilt a sound index in another time zone](upgrade-rebuilt-a-sound-index-in-another-zone.md) | fixed |
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |
 | wrong | [A volatile key was computed twice](volatile-key-computed-twice.md) | fixed |
@@ -753,6 +760,7 @@ Of 737: 710 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
 | stop | [Changes that are instant in PostgreSQL rewrote or read the table](instant-migration-rewrites-the-table.md) | fixed |
 | stop | [REFRESH MATERIALIZED VIEW failed once the view had a megabyte of rows](large-refresh-failed.md) | fixed |
+| stop | [A migration after an upgrade stopped the inserts](migration-after-an-upgrade-stopped-the-inserts.md) | fixed |
 | stop | [DDL on an old partition stopped all payments while a report was open](online-ddl-stops-payments.md) | fixed |
 | stop | [A refusal made a table of the last release unreadable](refused-pattern-closed-an-old-table.md) | fixed |
 | stop | [REINDEX did not let the upgrade try again, if the table had no index left](reindex-leaves-a-table-stuck.md) | fixed |
