@@ -144,18 +144,24 @@ impl Deferrals {
     }
 
     /// Moves the checks that are claimed from `start` on to their last postponements.
+    /// A unique key is checked where it was last taken, since it may have been free until then.
     fn postpone_checks(&mut self, start: usize) {
         let Deferrals { queue, claimed, .. } = self;
         let name = |it: &Obligation| (it.key, Table::key_from(&it.reference));
         let mut places = BTreeMap::new();
         for &position in &claimed[start..] {
-            if let Work::Postponement(obligation) = &queue[position].0 {
+            if let Work::Postponement(obligation)
+            | Work::Check(obligation @ Obligation { cause: Cause::KeyTaken, .. }) =
+                &queue[position].0
+            {
                 places.insert(name(obligation), position);
             }
         }
         if !places.is_empty() {
             claimed[start..].sort_by_cached_key(|&position| match &queue[position].0 {
-                Work::Check(check) if check.cause == Cause::ChildWritten => {
+                Work::Check(check)
+                    if matches!(check.cause, Cause::ChildWritten | Cause::KeyTaken) =>
+                {
                     places.get(&name(check)).map_or(position, |&place| place.max(position))
                 }
                 _ => position,

@@ -529,12 +529,17 @@ impl<'p> Writing<'p> {
     /// An expression may have written the row since it was locked. As in PostgreSQL, that is an
     /// error if a function did it, and if another part of the statement did, that part wins.
     async fn is_as_locked(&self, at: &RowKey, run: &Run<'p>, host: &mut dyn Host) -> Result<bool> {
-        if run.program.calls_functions {
-            Box::pin(self.writer.expect_unchanged(host, at, run.view().step())).await?;
-        } else if run.program.ctes.iter().any(|cte| cte.writes) {
+        if run.program.ctes.iter().any(|cte| cte.writes) {
             let locked =
                 Box::pin(run.view().lock(at, LockMode::NoKeyUpdate, WaitPolicy::Wait)).await?;
-            return Ok(locked.is_some_and(|locked| !locked.rewritten));
+            if locked.is_none_or(|it| it.rewritten)
+                && !(run.program.calls_functions && run.is_overtaken(&self.modify.of, at))
+            {
+                return Ok(false);
+            }
+        }
+        if run.program.calls_functions {
+            Box::pin(self.writer.expect_unchanged(host, at, run.view().step())).await?;
         }
         Ok(true)
     }

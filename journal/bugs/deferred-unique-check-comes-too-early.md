@@ -1,0 +1,15 @@
+# A deferred unique check came before the trigger that mends it
+
+Area: statements. Kind: promise. Outcome: fixed.
+
+Found by a tester: the `unique` cases of `writefixes2/deferred_check_comes_before_the_trigger_that_mends_it.py`. A valid transaction got 23505.
+
+**Cause.** A check is queued also for a key that was free. In [one queue](set-constraints-reorders-deferred-work.md) it met a later row's duplicate too early.
+
+**Fix.** A key is checked where it was last taken. No check is dropped.
+
+**Cost.** If the key was not free the first time either, a trigger in between may mend it, where PostgreSQL refuses.
+
+**What is left.** The script's two cases of foreign keys (23503): a child's check is postponed only once a trigger is queued.
+
+**Test.** `pgwire/tests/scenarios/alone/order-of-deferred-work.txt`.
