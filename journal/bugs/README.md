@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 745: 718 fixed, 9 refused, 5 left, 13 no bug.
+Of 747: 720 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -770,6 +770,7 @@ Of 745: 718 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
+| promise | [A deferred unique check came before the trigger that mends it](deferred-unique-check-comes-too-early.md) | fixed |
 | promise | [A ledger's everyday queries read whole tables](everyday-queries-lose-their-indexes.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
@@ -793,6 +794,7 @@ Of 745: 718 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |
 | promise | [The other lines of "What differs" can't silently give other rows](what-differs-line-by-line.md) | no bug |
 | promise | [A window's FILTER did not guard its argument](window-filter-does-not-guard.md) | fixed |
+| promise | [A writing WITH query beside a function failed an UPDATE](writing-cte-and-a-function-fail-an-update.md) | fixed |
 
 ## stores
 

@@ -10,3 +10,4 @@ Found by the simulator's seed 150, when a change to the stores gave it another c
 
 **What is left.** That seed's shape has pages of 128 bytes and several slow nodes. With `--like 150`, the rule *wait* failed in 7 of 60 courses before the change to the stores, and in 8 after it.
 Most are reads, which this does not help. The rule allows for slow nodes only in scans.
+That had [another cause](reads-queued-for-an-empty-window.md), which is fixed.
