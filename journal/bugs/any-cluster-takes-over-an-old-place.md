@@ -2,7 +2,7 @@
 
 Area: backups. Kind: loss. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/any_cluster_takes_over_an_old_place.py`. An empty cluster was let in, and a restore then gave no tables. [Fingerprints](clone-takes-over-the-place.md) do not help, since such a series has none.
+Found by the test of the operator's tools, as `any_cluster_takes_over_an_old_place.py`. An empty cluster was let in, and a restore then gave no tables. [Fingerprints](clone-takes-over-the-place.md) do not help, since such a series has none.
 
 **Cause.** Such a series has no cluster's id and no notes, so only timestamps were compared.
 

@@ -2,7 +2,7 @@
 
 Area: bulk. Kind: promise. Outcome: fixed.
 
-`core2/copy_with_a_condition_misses_a_later_parent.py`, from a test of the fixes to large statements. From 4 MB on, a valid COPY got 23503.
+`copy_with_a_condition_misses_a_later_parent.py`, from a test of the fixes to large statements. From 4 MB on, a valid COPY got 23503.
 
 **Cause.** A load came to be written in parts in four ways, and only one put off the checks of a table that refers to itself. Two others failed such a load, with 40P01 or 40001.
 

@@ -2,7 +2,7 @@
 
 Area: moving. Kind: stop. Outcome: fixed.
 
-Found by a test of the earlier fixes: `latetools/cutover_waits_for_a_load_on_the_target.py`.
+Found by a test of the earlier fixes: `cutover_waits_for_a_load_on_the_target.py`.
 
 **Cause.** The slot of the way back is made in the pause, and a new slot waited for the loads of every database.
 

@@ -2,7 +2,7 @@
 
 Area: names. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/ddl_takes_another_function_for_the_named_one.py`.
+Found by the test of clients and pools: `ddl_takes_another_function_for_the_named_one.py`.
 `CREATE OR REPLACE FUNCTION post(debits[])` destroyed `post(credits[])`, and `DROP FUNCTION fee(jpy)` dropped `fee(eur)`.
 
 **Cause.** Signatures were compared by the oids of base types, and the arrays of all tables' rows share one.

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: promise. Outcome: fixed.
 
-Found by a tester: the `unique` cases of `writefixes2/deferred_check_comes_before_the_trigger_that_mends_it.py`. A valid transaction got 23505.
+Found by a test of the write path: the `unique` cases of `deferred_check_comes_before_the_trigger_that_mends_it.py`. A valid transaction got 23505.
 
 **Cause.** A check is queued also for a key that was free. In [one queue](set-constraints-reorders-deferred-work.md) it met a later row's duplicate too early.
 

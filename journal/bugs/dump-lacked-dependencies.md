@@ -2,7 +2,7 @@
 
 Area: moving. Kind: promise. Outcome: fixed.
 
-Found by a test of the edges: `edges2/dump_lacks_dependencies.py`, and `range_of_arrays` in `edges2/one_object_stops_pg_dump.py`.
+Found by a test of the edges: `dump_lacks_dependencies.py`, and `range_of_arrays` in `one_object_stops_pg_dump.py`.
 
 **Cause.** `pg_depend` lacked a publication's tables and schemas, a partition's triggers and a column's type. `pg_opclass` lacked the class of a range's subtype that is no built-in scalar.
 

@@ -2,7 +2,7 @@
 
 Area: fast-paths. Kind: wrong. Outcome: fixed.
 
-A test of [an earlier fix](early-check-forgets-its-wait.md) found it, `lockfixes2/early_check_fails_though_the_parent_is_there.py`: of statements that
+A test of [an earlier fix](early-check-forgets-its-wait.md) found it, `early_check_fails_though_the_parent_is_there.py`: of statements that
 create their own missing parent, 230 of 1,500 got 23503 when three sessions created the same one.
 
 **Cause.** That fix took a failure which was gone at a second try for a replaced parent. Another's insert makes it go too.

@@ -2,7 +2,7 @@
 
 Area: operations. Kind: loss. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/one_foreign_store_leads_the_tools_astray.py`. `backup` stored another cluster's rows, and `status` showed that one's nodes.
+Found by the test of the operator's tools, as `one_foreign_store_leads_the_tools_astray.py`. `backup` stored another cluster's rows, and `status` showed that one's nodes.
 
 **Cause.** Tools took the state with the highest revision from any store, and gave commands to any leader.
 

@@ -2,7 +2,7 @@
 
 Area: moving. Kind: stop. Outcome: fixed.
 
-Found by a test of the earlier fixes: `latetools/go_back_fails_beside_a_table_left_out.py`.
+Found by a test of the earlier fixes: `go_back_fails_beside_a_table_left_out.py`.
 
 **Cause.** It copied every sequence, and let only an unlogged table be left behind.
 

@@ -2,7 +2,7 @@
 
 Area: moving. Kind: stop. Outcome: fixed.
 
-Found by a test of the earlier fixes: `latetools/go_back_waits_for_a_reader.py`, `latetools/go_back_revokes_the_owners_column.py` and `latetools/way_back_stops_after_row_security_is_enabled.py`.
+Found by a test of the earlier fixes: `go_back_waits_for_a_reader.py`, `go_back_revokes_the_owners_column.py` and `way_back_stops_after_row_security_is_enabled.py`.
 
 **Cause.** Restoring what the cutover had suspended ran ALTER TABLE in the pause, untried. It took a table's privileges from tidepool, but its columns' from PostgreSQL.
 And FORCE was suspended only where it bound the owner on the day of the cutover.

@@ -2,7 +2,7 @@
 
 Area: moving. Kind: security. Outcome: fixed.
 
-Found by a test of the check for old rights: `toolfixes2/go_back_revives_an_old_owner.py`.
+Found by a test of the check for old rights: `go_back_revives_an_old_owner.py`.
 `go-back` named nothing, and a role again had the table that it had lost by REASSIGN OWNED, DROP POLICY or ALTER DEFAULT PRIVILEGES.
 
 **Cause.** Only access lists and roles were compared, and a table's owner was left out of those.

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: promise. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/lookup_fails_for_a_not_null_domain.py`.
+Found by the test of clients and pools: `lookup_fails_for_a_not_null_domain.py`.
 `coalesce(limit_of(2), 0)` got 23502 if the function found no row, or was STRICT and got a null.
 
 **Cause.** The result's domain was checked at the call.

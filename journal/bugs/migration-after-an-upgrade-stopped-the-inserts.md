@@ -2,7 +2,7 @@
 
 Area: statements. Kind: stop. Outcome: fixed.
 
-Found by a test of [an earlier fix](calls-ignored-domains.md): `toolfixes2/migration_after_an_upgrade_stops_the_inserts.py`.
+Found by a test of [an earlier fix](calls-ignored-domains.md): `migration_after_an_upgrade_stops_the_inserts.py`.
 After a new overload or a database's first domain, every INSERT into a table with an old unique index on a function got 55000.
 
 **Cause.** A sound index stayed on the list of old ones for good, and was judged anew by each later catalog.

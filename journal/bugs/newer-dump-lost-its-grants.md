@@ -2,7 +2,7 @@
 
 Area: moving. Kind: promise. Outcome: fixed.
 
-Found by a test of the operator's tools: `operator/newer_dump_loses_its_grants.py`.
+Found by a test of the operator's tools: `newer_dump_loses_its_grants.py`.
 
 **Cause.** GRANT refused every option of a membership, and every list with MAINTAIN.
 

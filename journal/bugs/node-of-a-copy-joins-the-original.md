@@ -2,7 +2,7 @@
 
 Area: operations. Kind: loss. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/node_of_a_copy_joins_the_original.py`. A DELETE in a rehearsal emptied production's table.
+Found by the test of the operator's tools, as `node_of_a_copy_joins_the_original.py`. A DELETE in a rehearsal emptied production's table.
 
 **Cause.** The copy's stores served the original's map, and a process with a short list followed its addresses.
 

@@ -2,7 +2,7 @@
 
 Area: fast-paths. Kind: wrong. Outcome: fixed.
 
-A test of [an earlier fix](clock-goes-back-under-a-lock.md) found it, `lockfixes2/now_is_before_an_earlier_clock_timestamp.py`: on a node that was 50 ms behind,
+A test of [an earlier fix](clock-goes-back-under-a-lock.md) found it, `now_is_before_an_earlier_clock_timestamp.py`: on a node that was 50 ms behind,
 `opened <= now()` missed the session's own row 30 times of 30.
 
 **Cause.** Only `clock_timestamp()` was moved forward to the latest time that the node had heard of.

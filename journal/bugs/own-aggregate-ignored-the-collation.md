@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/own_aggregate_ignores_the_collation.py`.
+Found by the test of clients and pools: `own_aggregate_ignores_the_collation.py`.
 
 **Cause.** Its functions were bound without the collation of the call.
 

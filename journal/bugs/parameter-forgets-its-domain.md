@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/parameter_forgets_its_domain.py`.
+Found by the test of clients and pools: `parameter_forgets_its_domain.py`.
 With a domain of cents, one statement posted `$1` as 0.13 and debited it as 0.125.
 
 **Cause.** A parameter got only the base type from its first use, without the modifier.

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/polymorphic_default_is_rounded.py`.
+Found by the test of clients and pools: `polymorphic_default_is_rounded.py`.
 `interest(cents anycompatible, rate anycompatible DEFAULT 0.035)` of a bigint gave 0.
 
 **Cause.** Only the given arguments settled the types, and the default was then cast by assignment.

@@ -2,7 +2,7 @@
 
 Area: names. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/record_named_like_its_function_loses_its_field.py`.
+Found by the test of clients and pools: `record_named_like_its_function_loses_its_field.py`.
 In `refund(id, amount)` with `DECLARE refund transfers`, `refund.amount` meant the parameter. A refund of 20 paid 5000.
 
 **Cause.** `Routine::look_up` tried `label.name` through all outer blocks before a nearer record.

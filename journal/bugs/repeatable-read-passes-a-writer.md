@@ -2,7 +2,7 @@
 
 Area: locks. Kind: wrong. Outcome: fixed.
 
-Two leads of a tester's, with no script. Both succeeded where PostgreSQL gives 40001.
+Two leads from a test of the write path, with no script. Both succeeded where PostgreSQL gives 40001.
 
 **Cause.** The search for a parent's children passed over one that was deleted or had left during its wait, whatever the isolation level.
 DO NOTHING by a unique index looked at the row under a key share, which does not wait for an update.

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by a test of [an earlier fix](upgrade-leaves-a-function-index-stale.md): `toolfixes2/replaced_function_revives_a_stale_index.py`.
+Found by a test of [an earlier fix](upgrade-leaves-a-function-index-stale.md): `replaced_function_revives_a_stale_index.py`.
 After CREATE OR REPLACE of its function, an index that awaited its rebuild was read again, and took a duplicate.
 
 **Cause.** Even a recorded doubt counted only while the index reached a function of the last release, and a replaced one is this release's.

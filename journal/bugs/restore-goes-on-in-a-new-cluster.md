@@ -2,7 +2,7 @@
 
 Area: backups. Kind: loss. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/restore_goes_on_in_a_new_cluster.py`. It said "Restored", and the tables had only the rows of the log.
+Found by the test of the operator's tools, as `restore_goes_on_in_a_new_cluster.py`. It said "Restored", and the tables had only the rows of the log.
 
 **Cause.** [As for a standby](standby-goes-on-in-a-new-cluster.md).
 

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/row_of_a_function_in_from_loses_its_type.py`.
+Found by the test of clients and pools: `row_of_a_function_in_from_loses_its_type.py`.
 
 **Cause.** The binder made an anonymous record of the function's columns.
 

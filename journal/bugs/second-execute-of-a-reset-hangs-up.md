@@ -2,7 +2,7 @@
 
 Area: statements. Kind: promise. Outcome: fixed.
 
-A lead of a tester's, with no script. DISCARD and DEALLOCATE did the same.
+A lead from a test of the protocol, with no script. DISCARD and DEALLOCATE did the same.
 
 **Cause.** The 55000 was taken for a reset that had failed, after which a pool must not hand the connection on.
 

@@ -2,7 +2,7 @@
 
 Area: backups. Kind: promise. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/second_promote_ends_every_session.py`. Run again to read its times, it ended payments on the live cluster.
+Found by the test of the operator's tools, as `second_promote_ends_every_session.py`. Run again to read its times, it ended payments on the live cluster.
 
 **Cause.** It ended all sessions, in case the first run had been interrupted before that.
 

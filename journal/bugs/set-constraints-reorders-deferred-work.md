@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by a tester: `core2/set_constraints_reorders_deferred_work.py`. A named trigger fired partition by partition, so running balances committed wrong. ALL checked a key before the earlier
+Found by a test of the write path: `set_constraints_reorders_deferred_work.py`. A named trigger fired partition by partition, so running balances committed wrong. ALL checked a key before the earlier
 trigger that mended it. Inside a trigger, IMMEDIATE fired all later ones in reverse or gave 54001, and DEFERRED was ignored.
 
 **Cause.** Checks and firings were two lists, each constraint was worked off by itself, and a nested call took what its caller was about to do.

@@ -2,7 +2,7 @@
 
 Area: fast-paths. Kind: promise. Outcome: fixed.
 
-A test of [an earlier fix](nowait-waits-for-deferred-increments.md) found it, `lockfixes2/skip_locked_fails_after_a_deferred_increment.py`: 55P03 for SKIP LOCKED with any
+A test of [an earlier fix](nowait-waits-for-deferred-increments.md) found it, `skip_locked_fails_after_a_deferred_increment.py`: 55P03 for SKIP LOCKED with any
 STABLE function, and for NOWAIT of a free row of a partitioned table.
 
 **Cause.** A function must not miss a skipped row, so a view that had once been lent failed for it, even in the statement's own scan. And a statement that locks

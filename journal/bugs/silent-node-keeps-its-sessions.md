@@ -2,7 +2,7 @@
 
 Area: backups. Kind: loss. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/silent_node_keeps_its_sessions_through_a_change_of_role.py`. A pooled connection deleted rows on a standby. After a promotion, another got 25006 for good.
+Found by the test of the operator's tools, as `silent_node_keeps_its_sessions_through_a_change_of_role.py`. A pooled connection deleted rows on a standby. After a promotion, another got 25006 for good.
 
 **Cause.** A session read the standby's mark once. The tool ended those that `pg_stat_activity` showed, which lacks a silent node's.
 

@@ -2,7 +2,7 @@
 
 Area: backups. Kind: promise. Outcome: fixed.
 
-`record2/sound_backup_of_the_last_release_is_refused.py`, from a test of the fixes to backups. If a transaction with CREATE TABLE or TRUNCATE was prepared
+`sound_backup_of_the_last_release_is_refused.py`, from a test of the fixes to backups. If a transaction with CREATE TABLE or TRUNCATE was prepared
 while `69d893fa` took a backup, `restore` said that it lacked rows. No release had the bug.
 
 **Cause.** The new check of a base wanted a piece of every tree that a prepared transaction names. The last release read only those that had rows.

@@ -2,7 +2,7 @@
 
 Area: backups. Kind: loss. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/standby_goes_on_in_a_new_cluster.py`. `promote` claimed every commit, and the cluster had no tables, or lacked 100 payments.
+Found by the test of the operator's tools, as `standby_goes_on_in_a_new_cluster.py`. `promote` claimed every commit, and the cluster had no tables, or lacked 100 payments.
 
 **Cause.** The command kept its position in memory. A node took any turn with a higher number than its lane had, for any cluster.
 

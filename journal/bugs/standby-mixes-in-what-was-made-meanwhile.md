@@ -2,7 +2,7 @@
 
 Area: backups. Kind: wrong. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/standby_mixes_in_what_was_made_meanwhile.py`. It had superusers that the first site never had.
+Found by the test of the operator's tools, as `standby_mixes_in_what_was_made_meanwhile.py`. It had superusers that the first site never had.
 
 **Cause.** The cluster was found unused only before the backup was read, and a standby skipped the last look that a restore takes.
 

@@ -2,7 +2,7 @@
 
 Area: operations. Kind: stop. Outcome: fixed.
 
-Found by the test of the operator's tools, as `operator/two_drains_stop_the_cluster.py`. Both succeeded, and both nodes exited.
+Found by the test of the operator's tools, as `two_drains_stop_the_cluster.py`. Both succeeded, and both nodes exited.
 
 **Cause.** The command looked for another node in an earlier status, where a node counts as leaving only once its clients have gone.
 

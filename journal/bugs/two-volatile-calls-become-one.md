@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/two_volatile_calls_become_one.py`.
+Found by the test of clients and pools: `two_volatile_calls_become_one.py`.
 `SELECT issue(), issue()` of a function that returns a set issued one card, and showed it twice. Window calls were merged likewise, and so were aggregates with a volatile FILTER or ORDER BY.
 
 **Cause.** Equal calls were shared everywhere, so that ORDER BY could find its column.

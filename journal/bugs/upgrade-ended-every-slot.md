@@ -2,7 +2,7 @@
 
 Area: feed. Kind: loss. Outcome: fixed.
 
-Found by two tests of the upgrade from `69d893fa`: `edges2/upgrade_ends_every_slot_after_a_truncate.py` and `record2/upgrade_loses_every_slot_after_a_truncate.py`.
+Found by two tests of the upgrade from `69d893fa`: `upgrade_ends_every_slot_after_a_truncate.py` and `upgrade_loses_every_slot_after_a_truncate.py`.
 If a TRUNCATE or rewrite was prepared, or not yet captured, all slots got 55000.
 
 **Cause.** `Table` gained a field at its end. The catalog pads its rows with zeros for that, but a note of the feed has a list of tables in its middle.

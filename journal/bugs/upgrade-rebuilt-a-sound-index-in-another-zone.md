@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by a test of [an earlier fix](calls-ignored-domains.md): `toolfixes2/upgrade_rebuilds_a_sound_index_in_another_zone.py`.
+Found by a test of [an earlier fix](calls-ignored-domains.md): `upgrade_rebuilds_a_sound_index_in_another_zone.py`.
 Queries missed rows in an index on an IMMUTABLE function that relied on the application's time zone.
 
 **Cause.** Any domain in the database put every index on a polymorphic function in doubt, and the rebuild used the owner's zone.

@@ -2,8 +2,8 @@
 
 Area: statements. Kind: loss. Outcome: fixed.
 
-Found by a test of the upgrade from `69d893fa`: `edges2/upgrade_rewrites_booked_fees.py`, `edges2/upgrade_closes_a_table_for_its_search_path.py`
-and `edges2/databases_settings_break_the_upgrade.py`. A stored fee of 1.00 became 2.00, since its function had been replaced. Where the function failed, every query got 55000.
+Found by a test of the upgrade from `69d893fa`: `upgrade_rewrites_booked_fees.py`, `upgrade_closes_a_table_for_its_search_path.py`
+and `databases_settings_break_the_upgrade.py`. A stored fee of 1.00 became 2.00, since its function had been replaced. Where the function failed, every query got 55000.
 
 **Cause.** [A fix for stale indexes](upgrade-leaves-a-function-index-stale.md) guessed from a function's words that its answers had changed, and computed generated
 columns again, with today's body and without the clients' settings.

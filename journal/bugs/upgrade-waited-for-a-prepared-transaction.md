@@ -2,7 +2,7 @@
 
 Area: hangs. Kind: stop. Outcome: fixed.
 
-Found by a test of the upgrade from `69d893fa`: `edges2/prepared_transaction_locks_everyone_out_after_an_upgrade.py`. No one could log in to send COMMIT PREPARED.
+Found by a test of the upgrade from `69d893fa`: `prepared_transaction_locks_everyone_out_after_an_upgrade.py`. No one could log in to send COMMIT PREPARED.
 
 **Cause.** Each login waited for the lock of a table that was to be upgraded.
 

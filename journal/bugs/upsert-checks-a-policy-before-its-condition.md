@@ -2,7 +2,7 @@
 
 Area: statements. Kind: promise. Outcome: fixed.
 
-Found by a tester: `core2/upsert_checks_a_policy_before_its_condition.py`. `ON CONFLICT DO UPDATE ... WHERE` got 42501 for a visible row that the role may not update.
+Found by a test of the write path: `upsert_checks_a_policy_before_its_condition.py`. `ON CONFLICT DO UPDATE ... WHERE` got 42501 for a visible row that the role may not update.
 
 **Cause.** All policies were tried before the condition, so that it sees no hidden row. Only those for SELECT need be.
 

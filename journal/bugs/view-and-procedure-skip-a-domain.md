@@ -2,7 +2,7 @@
 
 Area: statements. Kind: wrong. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/view_and_procedure_skip_a_domains_check.py`.
+Found by the test of clients and pools: `view_and_procedure_skip_a_domains_check.py`.
 A withdrawal of -500 through a view with an INSTEAD OF trigger credited 500. A variable of `view.column%TYPE` took it too, and a procedure in SQL returned -7 as that domain.
 
 **Cause.** Only a table's writer checked columns' domains, and `%TYPE` asked only tables. A procedure's only output counted as neither a result nor a row of outputs.

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: promise. Outcome: fixed.
 
-Found by the test of clients and pools: `clients/window_filter_does_not_guard_its_argument.py`.
+Found by the test of clients and pools: `window_filter_does_not_guard_its_argument.py`.
 `sum(total / payments) FILTER (WHERE payments > 0) OVER (...)` got 22012. A function in the argument also ran for the rows that were left out.
 
 **Cause.** A window computes all of a row's inputs at once.

@@ -2,7 +2,7 @@
 
 Area: statements. Kind: promise. Outcome: fixed.
 
-Found by a tester: `writefixes2/writing_cte_and_a_function_fail_an_update.py`. The statement got 27000 for a row that its own WITH query had written.
+Found by a test of the write path: `writing_cte_and_a_function_fail_an_update.py`. The statement got 27000 for a row that its own WITH query had written.
 
 **Cause.** If a statement called any function, `is_as_locked` blamed it for every write.
 
