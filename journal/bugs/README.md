@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 747: 720 fixed, 9 refused, 5 left, 13 no bug.
+Of 748: 721 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -739,6 +739,7 @@ Of 747: 720 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [SET CONSTRAINTS did deferred work out of order](set-constraints-reorders-deferred-work.md) | fixed |
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
+| wrong | [A skipped write hid a function's write](skipped-write-hides-a-functions-write.md) | fixed |
 | wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
 | wrong | [A suspended portal found a later row](suspended-portal-had-no-snapshot.md) | fixed |

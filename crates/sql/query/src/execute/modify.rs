@@ -497,6 +497,7 @@ impl<'p> Writing<'p> {
         if !self.is_as_locked(&at, run, host).await? {
             return Ok(false);
         }
+        let source = self.writer.layout().table.id;
         let written = match &self.modify.policies.updated {
             None => {
                 self.writer.update(host, &at.key, &run.slots[of.columns()], &mut self.row).await?
@@ -510,8 +511,12 @@ impl<'p> Writing<'p> {
         };
         self.note_aftermath(Event::Update, run);
         run.slots[of.columns()].swap_with_slice(&mut self.row);
-        run.note_written(of, at);
-        run.note_partition(of, self.writer.layout().table.id);
+        // A trigger may skip the insertion of a row that has left its partition already.
+        let partition = self.writer.layout().table.id;
+        if written || partition != source {
+            run.note_written(of, at);
+        }
+        run.note_partition(of, partition);
         Ok(written)
     }
 
@@ -522,7 +527,9 @@ impl<'p> Writing<'p> {
         let written = self.is_as_locked(&at, run, host).await?
             && self.writer.delete(host, &at.key, &run.slots[of.columns()]).await?;
         self.note_aftermath(Event::Delete, run);
-        run.note_written(of, at);
+        if written {
+            run.note_written(of, at);
+        }
         Ok(written)
     }
 
