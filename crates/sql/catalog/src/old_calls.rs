@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidepool_types::Type;
+use tidepool_types::{Type, stored_form};
 
 use crate::{
     Catalog, Column, Function, Index, IndexSource, Language, Object, ObjectId, StoredSql, Table,
@@ -24,7 +24,7 @@ pub struct OldCalls {
     unverified: Vec<ObjectId>,
     colliding: Vec<ObjectId>,
     /// Stored at the end of the definition.
-    #[serde(skip)]
+    #[serde(with = "stored_form::omitted")]
     pub(crate) untried: Vec<ObjectId>,
 }
 

@@ -80,7 +80,8 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         Some(Object::Table(table)) => {
             let columns =
                 Vec::from_iter(table.columns.iter().map(|it| (it.is_virtual, it.numbering)));
-            encode(&(Stored(&object), Some(&table.old_calls), columns, &table.old_calls.untried))
+            let old_calls = &table.old_calls;
+            encode(&(Stored(&object), Some(Stored(old_calls)), columns, &old_calls.untried))
         }
         _ => encode(&Stored(&object)),
     };
@@ -177,7 +178,7 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
             let (Stored(mut object), old_calls, columns, untried): (
                 _,
-                Option<OldCalls>,
+                Option<Stored<OldCalls>>,
                 Vec<_>,
                 _,
             ) = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
@@ -218,7 +219,7 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
             }
             if let Some(Object::Table(table)) = &mut object {
                 let table = std::sync::Arc::make_mut(table);
-                table.old_calls = old_calls.unwrap_or_else(|| OldCalls::all_of(table));
+                table.old_calls = old_calls.map_or_else(|| OldCalls::all_of(table), |it| it.0);
                 table.old_calls.untried = untried;
                 for (column, annex) in table.columns.iter_mut().zip(columns) {
                     (column.is_virtual, column.numbering) = annex;
