@@ -137,6 +137,13 @@ fn a_timeout_ends_a_long_computation() {
 }
 
 #[test]
+fn thousands_of_groups_cost_nothing_unless_they_are_asked_for() {
+    let arguments = "repeat('a', 1500), repeat('(a?)', 1500)";
+    assert_all_fail("0A000", "", &[&format!("SELECT regexp_match({arguments})")]);
+    assert_all_fail("22012", "", &[&format!("SELECT 1 / length(regexp_replace({arguments}, ''))")]);
+}
+
+#[test]
 fn a_timeout_ends_the_check_of_xml() {
     let server = TestServer::start();
     let mut client = server.connect();

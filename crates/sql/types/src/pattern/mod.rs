@@ -1,16 +1,19 @@
 //! Pattern matching: LIKE, SIMILAR TO and regular expressions.
 
+mod groups;
 pub(crate) mod like;
 mod translate;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
 use regex_automata::meta::Regex;
+use regex_automata::nfa::thompson::WhichCaptures;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::hir::{Hir, HirKind, Look};
 
+use self::groups::{GroupFinder, Groups};
 pub use self::translate::IN_ASCII;
 use self::translate::{Translation, translate};
 use crate::error::check_work;
@@ -34,15 +37,15 @@ pub(crate) struct Pattern {
     flags: String,
     first: Regex,
     longest: Regex,
+    /// The other two know no groups, which would cost memory with the square of their number.
+    groups: OnceCell<Result<GroupFinder>>,
+    has_groups: bool,
     translation: Translation,
     /// The most work that a search may take for each byte of text.
     work_per_byte: usize,
     /// How far into a text it can look.
     reach_bytes: usize,
 }
-
-/// Where the whole match is, and then each group that took part.
-pub(crate) type Groups = Vec<Option<Range<usize>>>;
 
 /// Fails if the text is no regular expression. One that we can't run is refused when it is used.
 pub(crate) fn check_syntax(source: &str, flags: &str) -> Result<()> {
@@ -65,24 +68,16 @@ impl PatternCache {
             return Ok(known.clone());
         }
         let translation = translate(source, flags)?;
-        let too_large = || SqlError::unsupported("a regular expression this large");
-        let tree = regex_syntax::parse(&translation.syntax).map_err(|_| too_large())?;
+        let tree = parse(&translation)?;
         let is_anchored = tree.properties().look_set_prefix().contains(Look::Start);
         let reach = tree.properties().maximum_len().filter(|_| is_anchored);
-        let build = |kind| {
-            check_interrupt()?;
-            let config = Regex::config()
-                .match_kind(kind)
-                .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
-                .hybrid_cache_capacity(MAX_AUTOMATON_BYTES / 32);
-            Regex::builder().configure(config).build_from_hir(&tree).map_err(|_| too_large())
-        };
-        let (first, longest) = (build(MatchKind::LeftmostFirst)?, build(MatchKind::All)?);
         let pattern = Rc::new(Pattern {
             source: source.into(),
             flags: flags.into(),
-            first,
-            longest,
+            first: build(&tree, MatchKind::LeftmostFirst, WhichCaptures::Implicit)?,
+            longest: build(&tree, MatchKind::All, WhichCaptures::Implicit)?,
+            groups: OnceCell::new(),
+            has_groups: tree.properties().explicit_captures_len() > 0,
             translation,
             work_per_byte: source.len().max(positions(&tree, false).saturating_mul(WORK_PER_STATE)),
             reach_bytes: reach.unwrap_or(usize::MAX),
@@ -94,6 +89,24 @@ impl PatternCache {
     }
 }
 
+fn parse(translation: &Translation) -> Result<Hir> {
+    regex_syntax::parse(&translation.syntax).map_err(|_| too_large())
+}
+
+fn build(tree: &Hir, kind: MatchKind, captures: WhichCaptures) -> Result<Regex> {
+    check_interrupt()?;
+    let config = Regex::config()
+        .match_kind(kind)
+        .which_captures(captures)
+        .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
+        .hybrid_cache_capacity(MAX_AUTOMATON_BYTES / 32);
+    Regex::builder().configure(config).build_from_hir(tree).map_err(|_| too_large())
+}
+
+fn too_large() -> SqlError {
+    SqlError::unsupported("a regular expression this large")
+}
+
 /// Keeps the first patterns that fit.
 fn trim(patterns: &mut Vec<Rc<Pattern>>, mut room: usize) {
     patterns.retain(|it| room.checked_sub(it.size_bytes()).inspect(|&rest| room = rest).is_some());
@@ -102,7 +115,8 @@ fn trim(patterns: &mut Vec<Rc<Pattern>>, mut room: usize) {
 impl Pattern {
     fn size_bytes(&self) -> usize {
         let automata = self.first.memory_usage() + self.longest.memory_usage();
-        self.source.len() + self.translation.syntax.len() + automata
+        let groups = self.groups.get().into_iter().flatten().map(GroupFinder::size_bytes);
+        self.source.len() + self.translation.syntax.len() + automata + groups.sum::<usize>()
     }
 
     /// One search can't be interrupted, so one that might take long is refused.
@@ -116,7 +130,7 @@ impl Pattern {
     }
 
     pub fn has_groups(&self) -> bool {
-        self.first.captures_len() > 1
+        self.has_groups
     }
 
     /// All matches from a byte on that don't overlap. After an empty one, a character is skipped.
@@ -149,9 +163,11 @@ impl Pattern {
             return Ok(None);
         }
         self.check_work(text)?;
-        let mut captures = self.first.create_captures();
-        self.first.search_captures(&Input::new(text).range(from..), &mut captures);
-        let Some(first) = captures.get_match().map(|found| found.range()) else { return Ok(None) };
+        let Some(first) = self.first.search(&Input::new(text).range(from..)) else {
+            return Ok(None);
+        };
+        let first = first.range();
+        let with_groups = with_groups && self.has_groups;
         let Translation { has_lazy, has_greedy, has_doubtful_groups, .. } = self.translation;
         let at_start = Input::new(text).range(first.start..).anchored(Anchored::Yes);
         let end = if has_lazy {
@@ -159,16 +175,21 @@ impl Pattern {
         } else {
             self.longest.search_half(&at_start).map_or(first.end, |end| end.offset())
         };
-        if has_lazy && has_greedy
-            || with_groups && self.has_groups() && (has_doubtful_groups || end != first.end)
-        {
+        if has_lazy && has_greedy || with_groups && (has_doubtful_groups || end != first.end) {
             return Err(SqlError::unsupported(
                 "a regular expression whose result depends on POSIX's rules of preference",
             ));
         }
-        let mut groups: Groups =
-            captures.iter().map(|group| group.map(|span| span.range())).collect();
-        groups[0] = Some(first.start..end);
+        let groups = if with_groups {
+            let finder = self.groups.get_or_init(|| GroupFinder::new(&parse(&self.translation)?));
+            finder.as_ref().map_err(SqlError::clone)?.find(
+                text,
+                first.clone(),
+                self.work_per_byte,
+            )?
+        } else {
+            vec![Some(first.start..end)]
+        };
         Ok(Some((first.start..end, groups)))
     }
 }
