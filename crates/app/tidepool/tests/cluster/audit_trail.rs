@@ -228,6 +228,20 @@ fn a_full_log_fails_only_the_statements_that_must_be_recorded() {
 }
 
 #[test]
+fn a_commit_whose_record_finds_no_room_is_rolled_back() {
+    let mut site = Audited::with(WATCH_PINS);
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let _node = site.restart_with_log(full.into());
+    let admin = &mut site.cluster.connect(0);
+    rows(admin, "ALTER ROLE clerk SET pgaudit.log = 'misc'");
+    let audited = &mut site.log_in();
+    assert_eq!(sqlstate(&mut site.clerk, &format!("DROP TABLE {}", "x".repeat(5 << 20))), "42P01");
+    assert!(audited.batch_execute("INSERT INTO notes VALUES (1); COMMIT").is_err());
+    assert!(audited.batch_execute("SELECT").is_err(), "the connection has ended");
+    assert_eq!(rows(admin, "SELECT count(*) FROM notes"), ["0"]);
+}
+
+#[test]
 fn a_read_waits_for_a_stalled_log_and_no_long_line_displaces_its_record() {
     let mut site = Audited::with(WATCH_PINS);
     let mut node = site.restart_with_log(Stdio::piped());

@@ -83,7 +83,10 @@ impl Classes {
         // In the order of the classes.
         let names = ["read", "write", "function", "role", "ddl", "misc", "misc_set"];
         let chosen = names.into_iter().zip(0..).filter(|(_, bit)| wanted >> bit & 1 == 1);
-        Vec::from_iter(chosen.map(|it| it.0)).join(", ")
+        // `misc` brings `misc_set` with it.
+        let misc = wanted & (Class::Misc.bit() | Class::MiscSet.bit());
+        let exception = (misc == Class::Misc.bit()).then_some("-misc_set");
+        Vec::from_iter(chosen.map(|it| it.0).chain(exception)).join(", ")
     }
 
     pub fn covers(list: &str, other: &str) -> bool {
@@ -161,5 +164,16 @@ impl Policy {
             notice: Severity::named(settings.get("pgaudit.log_level"))
                 .filter(|_| settings.is_on("pgaudit.log_client")),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_union_has_no_class_that_both_lists_lack() {
+        let union = Classes::union(["misc, -misc_set", "read"]);
+        assert!(Classes::parse(&union) == Classes::parse("read, misc, -misc_set"));
     }
 }

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use tidepool_base::log_progress::LogLine;
 use tidepool_catalog::Function;
 use tidepool_query::{Clearance, Command, NodeEnum, Plan, Reach, RelationUse};
+use tidepool_txn::EngineError;
 use tidepool_types::{Result, Value, sql_error};
 use tokio::time::Instant;
 
@@ -85,19 +86,32 @@ impl Session {
         }
     }
 
-    /// The end of a transaction and a pool's reset wait for the log too, but must not fail for it.
+    /// The end of a transaction and a pool's reset wait for the log too, but go on if their records are queued.
+    /// Otherwise the connection ends, since clients and pools don't expect to be left inside of what they have ended.
     fn clearance_for(&mut self, prepared: &Prepared) -> Clearance<'_> {
-        let clearance = self.clearance();
-        match prepared.parsed.node {
-            Some(NodeEnum::TransactionStmt(_) | NodeEnum::DiscardStmt(_)) => {
-                Clearance::after(async { clearance.await.or(Ok(())) })
-            }
-            _ => clearance,
+        let node = &prepared.parsed.node;
+        if self.trail.unwritten.is_empty()
+            || !matches!(node, Some(NodeEnum::TransactionStmt(_) | NodeEnum::DiscardStmt(_)))
+        {
+            return self.clearance();
         }
+        let (lines, began) = (std::mem::take(&mut self.trail.unwritten), Instant::now());
+        Clearance::after(async move {
+            if let Err(mut error) = self.queue_lines(lines, began).await {
+                error.engine = Some(EngineError::Terminated);
+                return Err(error);
+            }
+            self.await_last_line(began).await.or(Ok(()))
+        })
     }
 
     async fn write_lines(&mut self, lines: Vec<Line>) -> Result<()> {
         let began = Instant::now();
+        self.queue_lines(lines, began).await?;
+        self.await_last_line(began).await
+    }
+
+    async fn queue_lines(&mut self, lines: Vec<Line>, began: Instant) -> Result<()> {
         for Line { number, head, tail, parameters } in lines {
             self.await_room_in_log(began).await?;
             let record = head + &tail;
@@ -107,6 +121,10 @@ impl Session {
                     self.take_room(record.len() + parameters.map_or(0, |it| it.len()));
             }
         }
+        Ok(())
+    }
+
+    async fn await_last_line(&self, began: Instant) -> Result<()> {
         self.await_log(began, || self.trail.last_line.is_written()).await
     }
 
