@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 748: 721 fixed, 9 refused, 5 left, 13 no bug.
+Of 751: 724 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -31,6 +31,7 @@ Of 748: 721 fixed, 9 refused, 5 left, 13 no bug.
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
 | security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
 | security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
+| security | [A stalled log lost the record of a COMMIT](stalled-log-loses-a-commits-record.md) | fixed |
 | security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
 | security | [`tableoid` and the WHERE of COPY revealed withheld columns](tableoid-and-copy-revealed-columns.md) | fixed |
 | security | [Five ways to use a watched table left no proper record](ways-round-the-audit-trail.md) | fixed |
@@ -205,6 +206,7 @@ Of 748: 721 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A row's next holder was heard first](next-holder-notifies-first.md) | fixed |
 | wrong | [`now()` was before an earlier `clock_timestamp()` of its session](now-is-before-an-earlier-reading.md) | fixed |
 | wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
+| wrong | [One clock that was far ahead ended the order of times on all nodes](one-wrong-clock-ends-the-order.md) | fixed |
 | wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
 | wrong | [A batch that had spilled and was run again credited its accounts twice](rerun-in-midway-applies-spilled-writes-twice.md) | fixed |
 | wrong | [A transaction that ran again unseen repeated its `setval`, and a value was drawn twice](rerun-repeats-setval.md) | fixed |
@@ -759,6 +761,7 @@ Of 748: 721 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
+| stop | [A regular expression with thousands of groups took gigabytes and a minute](groups-of-a-regular-expression-take-gigabytes.md) | fixed |
 | stop | [Changes that are instant in PostgreSQL rewrote or read the table](instant-migration-rewrites-the-table.md) | fixed |
 | stop | [REFRESH MATERIALIZED VIEW failed once the view had a megabyte of rows](large-refresh-failed.md) | fixed |
 | stop | [A migration after an upgrade stopped the inserts](migration-after-an-upgrade-stopped-the-inserts.md) | fixed |

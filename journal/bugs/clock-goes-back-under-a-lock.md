@@ -9,7 +9,7 @@ A test with one node's clock 20 ms behind found it, `locks/clock_goes_back_under
 **Fix.** Each frame between nodes carries the latest time that SQL has read, and a node gives out none that is earlier (`transport/time_of_day.rs`).
 Sending the time with each release, install, offer and handover instead would have had to find every way by which a row changes hands.
 
-A lead of over five seconds is not followed, or one clock that was set wrongly would stop the others for as long. The order is then lost until they have caught up.
+A lead of over five seconds is not followed, or one clock that was set wrongly would stop the others for as long.
 And the time is in no log, so a reading is forgotten if its node dies before it has sent another frame.
 
 **Test.** `clock_order.rs` in the cluster tests.

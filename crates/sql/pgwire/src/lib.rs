@@ -28,7 +28,7 @@ pub use scram::scram_verifier;
 pub use server::{ClientCertificates, ClientOptions, Server, SetupError, TlsRequirement, Worker};
 pub use tidepool_session::{
     Activity, AdvisoryLock, Answering, Courier, Delivery, Finding, Inquiry, Shortage, Signal,
-    StatementUsage,
+    StatementUsage, read_clock,
 };
 pub use tidepool_types::load_time_zones;
 pub use tls::self_signed_tls;

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use tidepool_types::timestamp_from_unix_micros;
 
 /// As a `timestamptz`.
-pub(crate) fn now() -> i64 {
+pub fn now() -> i64 {
     #[cfg(feature = "simulated-clock")]
     if let Some(now) = simulated::now() {
         return now;

@@ -54,6 +54,7 @@ mod vouching;
 pub use activity::{Activity, AdvisoryLock};
 pub use advisory::Tenure;
 pub use client::{Client, Columns, Formats, Keepalive, Outcome, Severity, Status, Tag};
+pub use clock::now as read_clock;
 #[cfg(feature = "simulated-clock")]
 pub use clock::simulated::start_simulated_clock;
 pub use cluster::{Answering, Courier, Finding, Inquiry};

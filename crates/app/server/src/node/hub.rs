@@ -134,7 +134,9 @@ impl Shared {
         relaying: Relaying,
         reports: mpsc::UnboundedSender<(usize, Report)>,
     ) -> Shared {
-        let switch = Arc::new(Switch::new(shards));
+        let mut switch = Switch::new(shards);
+        switch.time_of_day.clock = Some(tidepool_pgwire::read_clock);
+        let switch = Arc::new(switch);
         let bells = std::iter::repeat_with(Bell::default).take(shards).collect();
         Shared { outbox: Outbox::new(switch.clone(), relaying), switch, bells, reports }
     }

@@ -4,17 +4,18 @@ use tidepool_testbed::{Background, Cluster, eventually, postgres, rows};
 
 use crate::start;
 
-fn set_back_node_1(cluster: &Cluster) -> Background {
+fn shift_clock(cluster: &Cluster, number: u16, seconds: &str) -> Background {
+    let name = &format!("node{number}");
     let in_folder = |folder: std::fs::DirEntry| folder.path().join("faketime/libfaketimeMT.so.1");
     let mut libraries = std::fs::read_dir("/usr/lib").unwrap().flatten().map(in_folder);
     let library = libraries.find(|it| it.exists()).expect("faketime is installed");
-    cluster.kill("node1");
-    let argv = cluster.process("node1").argv;
+    cluster.kill(name);
+    let argv = cluster.process(name).argv;
     let mut node = cluster.command(&argv[0]);
-    node.args(&argv[1..]).env("LD_PRELOAD", library).env("FAKETIME", "-1");
+    node.args(&argv[1..]).env("LD_PRELOAD", library).env("FAKETIME", seconds);
     node.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_DISABLE_SHM", "1");
     let node = Background::start(&mut node);
-    let connect = || cluster.config(1).connect(postgres::NoTls)?.batch_execute("SELECT");
+    let connect = || cluster.config(number).connect(postgres::NoTls)?.batch_execute("SELECT");
     eventually("it serves", || connect().is_ok());
     node
 }
@@ -22,7 +23,7 @@ fn set_back_node_1(cluster: &Cluster) -> Background {
 #[test]
 fn a_session_whose_clock_is_behind_never_goes_back_in_time() {
     let cluster = start("--nodes 2 --threads 1");
-    let _node = set_back_node_1(&cluster);
+    let _node = shift_clock(&cluster, 1, "-1");
     let [mut other, mut own] = [0, 1].map(|node| cluster.connect(node));
     own.batch_execute("CREATE TABLE period (at timestamptz)").unwrap();
     for start in ["now()", "statement_timestamp()", "'now'::timestamptz"] {
@@ -42,7 +43,19 @@ fn a_session_whose_clock_is_behind_never_goes_back_in_time() {
 #[test]
 fn a_node_whose_clock_is_behind_gives_no_earlier_time_under_a_lock() {
     let cluster = start("--nodes 2 --threads 1");
-    let _node = set_back_node_1(&cluster);
+    let _node = shift_clock(&cluster, 1, "-1");
+    assert_postings_are_in_order(&cluster);
+}
+
+#[test]
+fn a_clock_that_is_far_ahead_does_not_end_the_order_of_the_others() {
+    let cluster = start("--nodes 3 --threads 1");
+    let _nodes = [shift_clock(&cluster, 1, "-1"), shift_clock(&cluster, 2, "+3600")];
+    rows(&mut cluster.connect(2), "CREATE TABLE reading AS SELECT clock_timestamp()");
+    assert_postings_are_in_order(&cluster);
+}
+
+fn assert_postings_are_in_order(cluster: &Cluster) {
     let mut clients = [0, 1].map(|node| cluster.connect(node));
     let tables =
         "CREATE TABLE account AS SELECT 0 AS n; CREATE TABLE entry (n int, at timestamptz)";

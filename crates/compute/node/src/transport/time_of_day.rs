@@ -8,14 +8,18 @@ use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 /// A clock that is further ahead than this is wrong. To heed it would make the others stand still for as long.
 const MAX_LEAD_MICROS: i64 = 5_000_000;
 
-/// In microseconds. Zero until SQL has read a time on some node.
 #[derive(Default)]
-pub struct TimeOfDay(AtomicI64);
+pub struct TimeOfDay {
+    /// This machine's. Without one, no time is taken for wrong.
+    pub clock: Option<fn() -> i64>,
+    /// In microseconds. Zero until SQL has read a time on some node.
+    latest: AtomicI64,
+}
 
 impl TimeOfDay {
     /// What to give out for a reading of this machine's clock.
     pub fn order(&self, reading: i64) -> i64 {
-        self.0.fetch_max(reading, SeqCst);
+        self.advance_to(reading);
         self.follow(reading)
     }
 
@@ -26,14 +30,22 @@ impl TimeOfDay {
     }
 
     pub(super) fn latest(&self) -> i64 {
-        self.0.load(SeqCst)
+        self.latest.load(SeqCst)
     }
 
     /// What this node gives out from now on is later.
     pub(super) fn hear(&self, time: i64) {
-        if time > 0 && time >= self.latest() {
-            self.0.fetch_max(time.saturating_add(1), SeqCst);
+        if time > 0 {
+            self.advance_to(time.saturating_add(1));
         }
+    }
+
+    /// A wrong time would hide all right ones, so it is not taken, nor kept once this machine's clock is set back.
+    fn advance_to(&self, time: i64) {
+        _ = self.latest.fetch_update(SeqCst, SeqCst, |latest| {
+            let limit = self.clock.map_or(i64::MAX, |read| read() + MAX_LEAD_MICROS);
+            (time <= limit && !(time..=limit).contains(&latest)).then_some(time)
+        });
     }
 }
 
@@ -48,5 +60,12 @@ mod tests {
         assert_eq!([100, 600, 550].map(|reading| time.order(reading)), [501, 600, 600]);
         time.hear(2 * MAX_LEAD_MICROS);
         assert_eq!(time.order(700), 700);
+    }
+
+    #[test]
+    fn a_reading_from_before_the_clock_was_corrected_is_forgotten() {
+        let time = TimeOfDay { clock: Some(|| 100), latest: (2 * MAX_LEAD_MICROS).into() };
+        time.hear(500);
+        assert_eq!(time.follow(100), 501);
     }
 }
