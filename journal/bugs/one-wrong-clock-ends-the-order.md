@@ -3,6 +3,7 @@
 Area: fast-paths. Kind: wrong. Outcome: fixed.
 
 A review of [an earlier fix](clock-goes-back-under-a-lock.md) found it. After one `clock_timestamp()` on a node an hour ahead, times went backwards under a row's lock among the other nodes, for an hour.
+A test of clocks, `one_fast_clock_makes_time_run_back_elsewhere.py`, showed that a lead of 5.5 s also made the others' times leap to and fro.
 
 **Cause.** Every node stored the wrong time as the latest, did not follow it, and so followed none.
 

@@ -26,7 +26,7 @@ impl TimeOfDay {
     /// The same, for a time that no other node needs to hear of.
     pub fn follow(&self, reading: i64) -> i64 {
         let latest = self.latest();
-        if (reading..=reading + MAX_LEAD_MICROS).contains(&latest) { latest } else { reading }
+        if reading < latest && latest <= self.limit() { latest } else { reading }
     }
 
     pub(super) fn latest(&self) -> i64 {
@@ -43,9 +43,14 @@ impl TimeOfDay {
     /// A wrong time would hide all right ones, so it is not taken, nor kept once this machine's clock is set back.
     fn advance_to(&self, time: i64) {
         _ = self.latest.fetch_update(SeqCst, SeqCst, |latest| {
-            let limit = self.clock.map_or(i64::MAX, |read| read() + MAX_LEAD_MICROS);
+            let limit = self.limit();
             (time <= limit && !(time..=limit).contains(&latest)).then_some(time)
         });
+    }
+
+    /// The latest time that can be right.
+    fn limit(&self) -> i64 {
+        self.clock.map_or(i64::MAX, |read| read() + MAX_LEAD_MICROS)
     }
 }
 
@@ -55,7 +60,7 @@ mod tests {
 
     #[test]
     fn a_clock_waits_for_one_that_is_a_little_ahead_but_not_for_a_wrong_one() {
-        let time = TimeOfDay::default();
+        let time = TimeOfDay { clock: Some(|| 100), latest: 0.into() };
         time.hear(500);
         assert_eq!([100, 600, 550].map(|reading| time.order(reading)), [501, 600, 600]);
         time.hear(2 * MAX_LEAD_MICROS);
