@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 751: 724 fixed, 9 refused, 5 left, 13 no bug.
+Of 753: 726 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -396,6 +396,7 @@ Of 751: 724 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
 | security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
 | security | [A return revived an old owner](go-back-revived-an-old-owner.md) | fixed |
+| security | [`go-back` revived a policy's old condition, and other rights](go-back-revives-a-policys-condition.md) | fixed |
 | security | [Roles could change the target while an import followed](import-leaves-the-target-open.md) | fixed |
 | security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
@@ -457,6 +458,7 @@ Of 751: 724 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [SET LOGGED after a rewrite stopped every slot](set-logged-leaves-a-gap.md) | fixed |
 | stop | [A subscriber stopped at an exclusion constraint](subscriber-stops-at-an-exclusion-constraint.md) | fixed |
 | stop | [The way back failed after the cutover if the target had a table of its own](way-back-fails-beside-another-table.md) | fixed |
+| promise | [`go-back --accept-loss` left both sides open](accept-loss-leaves-both-sides-open.md) | fixed |
 | promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
 | promise | [A dump was restored in the wrong order, or stopped at a range](dump-lacked-dependencies.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |

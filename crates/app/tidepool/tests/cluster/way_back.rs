@@ -1,6 +1,7 @@
 //! `tidepool go-back` returns with every row or refuses, and the manual's steps keep the way back whole.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
@@ -486,4 +487,67 @@ fn old_owners_policies_defaults_and_limits_are_named() {
         it.change_source(changes);
         assert_names(&succeed(&mut it.go_back()), &["Went back"]);
     });
+}
+
+#[test]
+fn old_conditions_types_and_ways_to_borrow_rights_are_named() {
+    let setup = format!(
+        "{PAYMENTS}; CREATE TYPE grade AS ENUM ('a'); CREATE VIEW sums AS TABLE payments;
+         CREATE FUNCTION fee() RETURNS int SECURITY DEFINER RETURN 1;
+         CREATE POLICY reads ON payments TO app USING (true); CREATE POLICY writes ON payments TO app USING (true);
+         CREATE POLICY kept ON payments USING (fax::varchar IN ('a', 'b') OR EXISTS (SELECT FROM drafts WHERE id = payments.id))"
+    );
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        let migration =
+            "CREATE POLICY later ON payments USING (fax = current_user AND amount BETWEEN 1 AND 2.5
+            OR id IN (SELECT id FROM payments) OR fax LIKE current_setting('app.fax', true))";
+        it.change_source(migration);
+        it.target(migration);
+        it.target(
+            "ALTER POLICY reads ON payments USING (id = 1); ALTER POLICY writes ON payments WITH CHECK (amount < 9);
+             REVOKE USAGE ON TYPE grade FROM PUBLIC; ALTER FUNCTION fee SECURITY INVOKER;
+             ALTER VIEW sums SET (security_invoker = on, security_barrier)",
+        );
+        let said = fail(&mut it.go_back());
+        let expected = [
+            "SECURITY DEFINER on public.fee() for PUBLIC",
+            "USAGE on the type public.grade for PUBLIC",
+            "freedom from security_barrier on public.sums for PUBLIC",
+            "freedom from security_invoker on public.sums for PUBLIC",
+            "another condition in the policy reads on public.payments for app",
+            "another condition in the policy writes on public.payments for app",
+        ];
+        assert_eq!(
+            Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("  "))),
+            expected,
+            "{said}"
+        );
+    });
+}
+
+#[test]
+fn accepting_loss_leaves_no_live_cluster_open() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    let stranger = crate::start("--nodes 1");
+    let is_done = &AtomicBool::new(false);
+    let outcome = std::thread::scope(|scope| {
+        let mut payer = it.cluster.connect(0);
+        scope.spawn(move || {
+            while !is_done.load(Ordering::Relaxed) {
+                rows(&mut payer, PAY);
+            }
+        });
+        let outcome = it.go_back_from(&stranger).arg("--accept-loss").output().unwrap();
+        is_done.store(true, Ordering::Relaxed);
+        outcome
+    });
+    let said = String::from_utf8_lossy(&outcome.stderr);
+    assert!(!outcome.status.success() && said.contains("still hears from tidepool"), "{said}");
+    it.assert_only_tidepool_is_open();
+
+    succeed(it.go_back().arg("--accept-loss"));
+    assert!(it.source_as("app").is_some() && it.target_as("app").is_none());
+    let count = "SELECT count(*) FROM payments";
+    assert_eq!(it.source(count), it.target(count));
 }

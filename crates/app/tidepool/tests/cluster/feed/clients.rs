@@ -159,6 +159,7 @@ fn a_bank_goes_back_from_a_cluster_that_is_gone() {
     eventually("it has caught up", || {
         it.source("SELECT sum(amount) FROM ledger.entries") == ["36"]
     });
+    it.target("ALTER ROLE teller PASSWORD 'secret'");
     it.cluster.kill_all();
     fail(&mut way_back_command(&it, 1));
     succeed(&mut it.cluster.tidepool(&["go-back", &it.postgres.url("postgres"), "--accept-loss"]));

@@ -5,6 +5,7 @@
 
 mod closing;
 mod coverage;
+mod policies;
 mod rights;
 mod sequences;
 pub(crate) mod setup;
@@ -75,7 +76,7 @@ pub fn go_back(options: &GoBackOptions, tell: &dyn Fn(News<'_>)) -> Result<Optio
         return Ok(None);
     };
     if options.accept_loss {
-        return without_tidepool(&mut postgres, &subscription, tell).map(Some);
+        return accepting_loss(&old, &new, postgres, &subscription, tell).map(Some);
     }
     let mut tidepool = new.connect()?;
     limit_lock_waits(&mut tidepool)?;
@@ -222,9 +223,49 @@ fn tidy(tidepool: &Address, slot: &str, tell: &dyn Fn(News<'_>)) {
     }
 }
 
-fn without_tidepool(
+/// A tidepool that turns out to be up is closed first.
+fn accepting_loss(
+    old: &Address,
+    new: &Address,
+    mut postgres: Client,
+    subscription: &Subscription,
+    tell: &dyn Fn(News<'_>),
+) -> Result<CutOver, Error> {
+    let publisher = new.connect().and_then(|mut tidepool| {
+        limit_lock_waits(&mut tidepool)?;
+        subscription.check_publisher(&mut tidepool).map(|()| tidepool)
+    });
+    let mut tidepool = match publisher {
+        Ok(tidepool) => tidepool,
+        Err(error) if subscription.is_receiving(&mut postgres)? => {
+            return Err(Error::Unfit(format!(
+                "PostgreSQL still hears from tidepool; stop that, or name it in --from to have it closed ({error})"
+            )));
+        }
+        Err(_) => return open_unproved(&mut postgres, subscription, &Guards::default(), tell),
+    };
+    let _deferral = Deferral::begin()?;
+    let outcome = closing::reopen(&mut tidepool, &subscription.slot, tell).and_then(|()| {
+        closing::close(&mut tidepool, &subscription.slot, tell)?;
+        let health = subscription.check_health(&mut tidepool);
+        if let Err(error) =
+            health.and_then(|()| subscription.catch_up(&mut postgres, &mut tidepool))
+        {
+            tell(News::Warning(&format!("PostgreSQL may lack the last commits: {error}")));
+        }
+        interruption::check()?;
+        open_unproved(&mut postgres, subscription, &Guards::read(&mut tidepool)?, tell)
+    });
+    drop(postgres);
+    outcome
+        .inspect(|_| tidy(new, &subscription.slot, tell))
+        .inspect_err(|_| recover(old, new, tell))
+}
+
+fn open_unproved(
     postgres: &mut Client,
     subscription: &Subscription,
+    guards: &Guards,
     tell: &dyn Fn(News<'_>),
 ) -> Result<CutOver, Error> {
     let began = Instant::now();
@@ -237,7 +278,7 @@ fn without_tidepool(
     tell(News::Warning(
         "any right or password that was revoked or changed only on tidepool is valid again",
     ));
-    open(postgres, subscription, &Guards::default(), tell)?;
+    open(postgres, subscription, guards, tell)?;
     Ok(CutOver { pause: began.elapsed(), comparison: Comparison::of(all, &EqualTables::new()) })
 }
 

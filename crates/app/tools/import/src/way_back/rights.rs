@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use postgres::Client;
 use postgres::types::FromSqlOwned;
 
-use super::NAME;
+use super::{NAME, policies};
 use crate::Error;
 use crate::access::{FLAGS, MEMBERSHIPS, barred_roles, catalog_of_roles};
 use crate::inventory::objects;
@@ -26,6 +26,11 @@ const ACCESS_LISTS: &str = "
     FROM pg_proc p JOIN schemas n ON n.oid = pronamespace
     WHERE p.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype IN ('e', 'i') AND classid = 'pg_proc'::regclass)
     UNION ALL
+    SELECT 'the type ' || nspname || '.' || typname, false, pg_get_userbyid(typowner)::text,
+           coalesce(typacl, acldefault('T', typowner))::text[]
+    FROM pg_type JOIN schemas n ON n.oid = typnamespace
+    WHERE typtype IN ('d', 'e', 'r') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')
+    UNION ALL
     SELECT 'the schema ' || nspname, nspname <> 'public', pg_get_userbyid(nspowner)::text,
            coalesce(nspacl, acldefault('n', nspowner))::text[] FROM schemas
     UNION ALL
@@ -45,14 +50,15 @@ const OWNERS: &str = "
         UNION ALL SELECT 'the schema ' || nspname, nspowner FROM schemas
     ) it(object, owner)";
 
-/// Each policy's table, whether it permits, one of its roles, and the policy in words. Row security itself restricts everyone.
-const POLICIES: &str = "
-    SELECT schemaname || '.' || tablename, permissive = 'PERMISSIVE', CASE who WHEN 'public' THEN 'PUBLIC' ELSE who END,
-           'the policy ' || policyname || ' (' || cmd || ')'
-    FROM pg_policies, unnest(roles::text[]) who
+/// Each function and view, a way in which it may give its users more than their own rights, and whether it does.
+const LOANS: &str = "
+    WITH schemas AS (SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema')
+    SELECT p.oid::regprocedure::text, 'SECURITY DEFINER', prosecdef FROM pg_proc p JOIN schemas n ON n.oid = pronamespace
     UNION ALL
-    SELECT nspname || '.' || relname, false, 'PUBLIC', 'row security'
-    FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relrowsecurity";
+    SELECT nspname || '.' || relname, 'freedom from ' || guard, NOT EXISTS (
+        SELECT FROM unnest(reloptions) it WHERE CASE split_part(it, '=', 1) WHEN guard THEN split_part(it, '=', 2)::bool END)
+    FROM pg_class JOIN schemas n ON n.oid = relnamespace, unnest(ARRAY['security_barrier', 'security_invoker']) guard
+    WHERE relkind = 'v'";
 
 /// Each role, what it may make later, and the privileges that those start with.
 const DEFAULT_PRIVILEGES: &str = "
@@ -82,7 +88,7 @@ const PRIVILEGES: [(char, &str); 12] = [
 ];
 
 /// A role, and what it has, in words.
-type Right = (String, String);
+pub(super) type Right = (String, String);
 type RightsByObject = BTreeMap<String, BTreeSet<Right>>;
 
 pub(super) fn only_on_postgres(
@@ -96,8 +102,10 @@ pub(super) fn only_on_postgres(
     let mut extra = of_owners(postgres, tidepool)?;
     extra.extend(surplus(&theirs, &ours));
     extra.extend(surplus(&by_default(postgres)?, &by_default(tidepool)?));
+    extra.extend(surplus(&on_loan(postgres)?, &on_loan(tidepool)?));
     let is_shared = |table: &str| theirs.contains_key(table) && ours.contains_key(table);
-    extra.extend(of_policies(postgres, tidepool, is_shared)?);
+    extra.extend(policies::only_on_one_side(postgres, tidepool, is_shared)?);
+    extra.extend(policies::with_other_conditions(postgres, tidepool)?);
     // They need no privilege, and own what a migration has made there.
     let superusers = objects(postgres, "SELECT rolname::text FROM pg_roles WHERE rolsuper")?;
     old.extend(extra.into_iter().filter(|it| !superusers.contains(&it.0)));
@@ -168,29 +176,6 @@ fn by_name<T: FromSqlOwned>(client: &mut Client, sql: &str) -> Result<BTreeMap<S
     Ok(client.query(sql, &[])?.iter().map(|it| (it.get(0), it.get(1))).collect())
 }
 
-/// What permits only on PostgreSQL, or restricts only on tidepool. Each side prints conditions its own way, so those are left out.
-fn of_policies(
-    postgres: &mut Client,
-    tidepool: &mut Client,
-    is_shared: impl Fn(&str) -> bool,
-) -> Result<Vec<Right>, Error> {
-    let policies =
-        |client: &mut Client| -> Result<BTreeSet<(String, bool, String, String)>, Error> {
-            let rows = client.query(POLICIES, &[])?;
-            Ok(rows.iter().map(|it| (it.get(0), it.get(1), it.get(2), it.get(3))).collect())
-        };
-    let (theirs, ours) = (policies(postgres)?, policies(tidepool)?);
-    let permitting = theirs.difference(&ours).filter(|it| it.1);
-    let restricting = ours.difference(&theirs).filter(|it| !it.1);
-    let differences = permitting.chain(restricting).filter(|it| is_shared(&it.0));
-    Ok(Vec::from_iter(differences.map(|(table, permits, role, policy)| {
-        (
-            role.clone(),
-            format!("{}{policy} on {table}", if *permits { "" } else { "freedom from " }),
-        )
-    })))
-}
-
 /// An object that only one side has gives nothing back.
 fn surplus(theirs: &RightsByObject, ours: &RightsByObject) -> impl Iterator<Item = Right> {
     theirs.iter().filter_map(|(object, rights)| Some(rights - ours.get(object)?)).flatten()
@@ -203,6 +188,16 @@ fn on_objects(client: &mut Client) -> Result<RightsByObject, Error> {
             (row.get(0), row.get(1), row.get(2));
         let rights = granted(row.get(3), object).filter(|it| counts_owner || it.0 != owner);
         all.entry(object.to_owned()).or_default().extend(rights);
+    }
+    Ok(all)
+}
+
+fn on_loan(client: &mut Client) -> Result<RightsByObject, Error> {
+    let mut all = RightsByObject::new();
+    for row in client.query(LOANS, &[])? {
+        let (object, way, is_lent): (&str, &str, bool) = (row.get(0), row.get(1), row.get(2));
+        let right = is_lent.then(|| ("PUBLIC".to_owned(), format!("{way} on {object}")));
+        all.entry(object.to_owned()).or_default().extend(right);
     }
     Ok(all)
 }

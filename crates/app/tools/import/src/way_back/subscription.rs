@@ -1,7 +1,7 @@
 //! PostgreSQL's subscription: whom it follows, and how far it has come.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use postgres::types::PgLsn;
 use postgres::{Client, Transaction};
@@ -12,6 +12,7 @@ use crate::{Error, interruption};
 
 /// A worker that fails this often without getting further has met a change that it can't apply.
 const MOST_FAILURES: i64 = 4;
+const WATCH: Duration = Duration::from_secs(2);
 
 pub(super) struct Subscription {
     id: u32,
@@ -128,6 +129,16 @@ impl Subscription {
     pub fn last_commit(&self, postgres: &mut Client) -> Result<Option<PgLsn>, Error> {
         let sql = "SELECT pg_replication_origin_progress('pg_' || $1::oid, false)";
         Ok(postgres.query_one(sql, &[&self.id])?.get(0))
+    }
+
+    /// Whether any message reaches it during a short watch.
+    pub fn is_receiving(&self, postgres: &mut Client) -> Result<bool, Error> {
+        // A new worker's time is that of its start, but it has no position.
+        let sql = "SELECT max(last_msg_receipt_time) FROM pg_stat_subscription
+                   WHERE subid = $1 AND received_lsn IS NOT NULL";
+        let before: Option<SystemTime> = postgres.query_one(sql, &[&self.id])?.get(0);
+        std::thread::sleep(WATCH);
+        Ok(before < postgres.query_one(sql, &[&self.id])?.get(0))
     }
 
     pub fn stop(&self, postgres: &mut Client) -> Result<(), Error> {
