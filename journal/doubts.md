@@ -28,8 +28,6 @@
 - REASSIGN OWNED passes over other connections' temporary objects.
 - `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
 - `tidepool check` got 42704 for an indexed function whose body names a type of `public` without its schema.
-- `CREATE TABLE AS EXECUTE` may log a password among its arguments.
-- Confined code can FETCH its caller's open cursors, and take a session's advisory locks.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
 - A volatile row with an ICU field is computed twice as an aggregate's sort key. A volatile call that is part of an ORDER BY key shares the select list's.
 - If most listed stores are down and only one of another cluster answers, a new process adopts that cluster.
@@ -38,7 +36,6 @@
 - After a crash the control plane may stay without a leader. The simulator's stand-in for Raft does in `--seed 580 --stack full` of `e762a35b`.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The table lock of a bare Parse may outlast ROLLBACK TO. An enum variable may give 22P02 after ADD VALUE and COMMIT. A partition's trigger may be unable to pass NEW as its parent's row.
-- `RETURNING old.tableoid` through a view may show a partition to a role that can't read its key. With a stalled log, a timeout may fail an audited COMMIT.
 - A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.
 - After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
 - Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 753: 726 fixed, 9 refused, 5 left, 13 no bug.
+Of 756: 729 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -24,6 +24,7 @@ Of 753: 726 fixed, 9 refused, 5 left, 13 no bug.
 | security | [The audit trail logged a password if its routine was spelled unusually](audit-missed-a-routine-by-its-spelling.md) | fixed |
 | security | [The audit trail lost records while their statements went on](audit-trail-failed-open.md) | fixed |
 | security | [A node with a bare command line admitted cleartext from other machines](bare-node-admitted-cleartext.md) | fixed |
+| security | [Confined code read its caller's cursors](confined-code-reads-its-callers-cursor.md) | fixed |
 | security | [A dropped role's console login worked while no node answered](console-login-outlived-its-role.md) | fixed |
 | security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
@@ -31,9 +32,11 @@ Of 753: 726 fixed, 9 refused, 5 left, 13 no bug.
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
 | security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
 | security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
+| security | [Two spellings let a secret into the log and the statistics](secrets-in-execute-and-set.md) | fixed |
 | security | [A stalled log lost the record of a COMMIT](stalled-log-loses-a-commits-record.md) | fixed |
 | security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
 | security | [`tableoid` and the WHERE of COPY revealed withheld columns](tableoid-and-copy-revealed-columns.md) | fixed |
+| security | [A view told its row's partition](view-tells-its-rows-partition.md) | fixed |
 | security | [Five ways to use a watched table left no proper record](ways-round-the-audit-trail.md) | fixed |
 | stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
 | promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |

@@ -119,6 +119,7 @@ impl Session {
         Ok(match (function.name, &arguments[..]) {
             (name, [cursor, table, position]) if name == tidepool_query::CURRENT_OF.name => {
                 let table = tidepool_catalog::ObjectId(table.as_int()? as u32);
+                self.require_cursor(cursor.as_str()?)?;
                 let cursor = self.portals.cursor_named(cursor.as_str()?)?;
                 Box::pin(cursor.locked_value(table, position.as_int()? as u16)).await?
             }
@@ -256,6 +257,9 @@ impl Session {
     }
 
     async fn advisory_function(&mut self, name: &str, arguments: &[Value]) -> Result<Value> {
+        if self.settings.confines_code && !name.contains("_xact_") {
+            tidepool_query::Host::require_unrestricted(self, "use a session's advisory locks")?;
+        }
         let call = advisory::Call::new(name, arguments, self.login.database)?;
         let (mode, wait) = (call.mode, call.wait);
         if name.contains("unlock") {

@@ -11,7 +11,7 @@ use tidepool_types::{Context, Oid, Result, Type, Value, bail};
 
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
-use crate::portals::{Portal, State, no_portal};
+use crate::portals::{Origin, Portal, State, no_portal};
 use crate::rows::{Caller, Scroll, Sink};
 use crate::statement::in_characters;
 use crate::{Columns, Formats, Outcome, Prepared, Session, Tag};
@@ -118,7 +118,7 @@ impl Session {
             );
         }
         let (state, before) = (State::Bound(prepared, arguments), self.tally());
-        self.portals.add(name, state, formats, false, self.context.statement_time)?;
+        self.portals.add(name, state, formats, false, self.origin())?;
         self.check_growth(before)
     }
 
@@ -180,13 +180,22 @@ impl Session {
         formats: Formats,
         is_held: bool,
     ) -> Result<()> {
-        self.portals.add(
-            name,
-            State::Open(Box::new(cursor)),
-            formats,
-            is_held,
-            self.context.statement_time,
-        )
+        self.portals.add(name, State::Open(Box::new(cursor)), formats, is_held, self.origin())
+    }
+
+    fn origin(&self) -> Origin {
+        let role = self.calls.restricted_to().unwrap_or(self.binder.role());
+        Origin { time: self.context.statement_time, role }
+    }
+
+    /// A cursor reads with the rights that it was opened with.
+    pub(crate) fn require_cursor(&self, name: &str) -> Result<()> {
+        if self.settings.confines_code
+            && self.portals.get(name).is_some_and(|it| it.origin.role != self.origin().role)
+        {
+            self.require_unrestricted("use another role's cursor")?;
+        }
+        Ok(())
     }
 
     pub fn describe_portal(&self, name: &str) -> Result<(Option<Columns>, &Formats)> {
@@ -388,6 +397,7 @@ impl Session {
     }
 
     async fn take_cursor(&mut self, name: &str) -> Result<Portal> {
+        self.require_cursor(name)?;
         let portal = if name.is_empty() { None } else { self.take_portal(name).await? };
         portal.ok_or_else(|| no_portal("cursor", name))
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use tidepool_catalog::ObjectId;
 use tidepool_query::NodeEnum;
 use tidepool_txn::Verified;
 use tidepool_types::{Result, SqlError, Value, bail, sql_error};
@@ -23,8 +24,15 @@ pub(crate) struct Portal {
     number: u64,
     /// WITH HOLD.
     pub is_held: bool,
+    pub origin: Origin,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
     /// As a `timestamptz`.
-    created: i64,
+    pub time: i64,
+    /// Confined code may use only its own role's cursors.
+    pub role: ObjectId,
 }
 
 pub(crate) enum State {
@@ -73,7 +81,7 @@ impl Portal {
             self.is_held.into(),
             is_binary.into(),
             scrolls.into(),
-            Value::TimestampTz(self.created),
+            Value::TimestampTz(self.origin.time),
         ]
     }
 
@@ -106,7 +114,7 @@ impl Portals {
         state: State,
         formats: Formats,
         is_held: bool,
-        created: i64,
+        origin: Origin,
     ) -> Result<()> {
         if !name.is_empty() && self.named.contains_key(name) {
             bail!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists");
@@ -114,7 +122,7 @@ impl Portals {
         self.count += 1;
         self.put(
             name,
-            Portal { state, formats, has_begun: false, number: self.count, is_held, created },
+            Portal { state, formats, has_begun: false, number: self.count, is_held, origin },
         );
         Ok(())
     }

@@ -120,6 +120,12 @@ impl Calls {
     pub fn is_restricted(&self) -> bool {
         self.own_roles.iter().any(|(_, settings)| settings.is_some())
     }
+
+    /// The role that the outermost restriction began with.
+    pub fn restricted_to(&self) -> Option<ObjectId> {
+        let outermost = self.own_roles.iter().position(|(_, settings)| settings.is_some())?;
+        self.own_roles.get(outermost + 1).map_or(self.definer, |next| next.0)
+    }
 }
 
 struct SavedSettings {

@@ -327,6 +327,10 @@ fn a_password_is_hidden_however_its_routine_is_spelled() {
     ] {
         assert!(!site.records_of(sql).is_empty() && !site.log().contains("sesame"), "{sql}");
     }
+    rows(&mut site.clerk, "PREPARE pass AS SELECT $1 AS password");
+    sqlstate(&mut site.clerk, "EXPLAIN CREATE TEMP TABLE t AS EXECUTE pass('sesame')");
+    sqlstate(&mut site.clerk, "CREATE TEMP TABLE t AS EXECUTE pass('sesame')");
+    assert!(!site.log().contains("sesame"));
 }
 
 #[test]

@@ -224,3 +224,26 @@ fn views_fill_a_materialized_view_with_what_its_owner_reads_but_write_nothing_as
         );
     }
 }
+
+#[test]
+fn confined_code_leaves_its_callers_cursors_and_advisory_locks_alone() {
+    let cluster = start("--nodes 1");
+    let admin = &mut cluster.connect(0);
+    rows(admin, SCHEMA);
+    rows(
+        admin,
+        "SET ROLE app; CREATE PROCEDURE run(sql text) LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END';
+         CREATE FUNCTION take(c refcursor, OUT it text) LANGUAGE plpgsql AS 'BEGIN FETCH c INTO it; END';
+         RESET ROLE; SET tidepool.confine_code = on; DECLARE c CURSOR WITH HOLD FOR TABLE cards",
+    );
+    for sql in [
+        "SELECT take('c')",
+        "CALL run('MOVE c')",
+        "CALL run('SELECT pg_advisory_lock(1)')",
+        "CALL run('SELECT pg_advisory_unlock_all()')",
+    ] {
+        assert_eq!(sqlstate(admin, sql), "42501", "{sql}");
+    }
+    let own = "CALL run('DECLARE own CURSOR FOR SELECT pg_try_advisory_xact_lock(1)::text'); SELECT take('own')";
+    assert_eq!(rows(admin, own), ["true"]);
+}

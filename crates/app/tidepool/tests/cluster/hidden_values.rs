@@ -21,6 +21,7 @@ fn tableoid_and_the_where_of_copy_take_select() {
         "CREATE TABLE clients (id int, risk text DEFAULT 'high') PARTITION BY LIST (risk);
          CREATE TABLE risky PARTITION OF clients DEFAULT; INSERT INTO clients VALUES (1);
          CREATE VIEW places AS SELECT tableoid::regclass AS place FROM clients; GRANT SELECT ON places TO clerk;
+         CREATE VIEW ids AS SELECT id FROM clients; GRANT ALL ON ids TO clerk;
          GRANT SELECT (id), INSERT (id), UPDATE (id), DELETE ON clients TO clerk",
     );
     for sql in [
@@ -32,6 +33,9 @@ fn tableoid_and_the_where_of_copy_take_select() {
         "DELETE FROM clients WHERE tableoid = 0",
     ] {
         assert_eq!(sqlstate(clerk, sql), "42501", "{sql}");
+    }
+    for column in ["old.tableoid", "new.tableoid", "tableoid"] {
+        assert_eq!(sqlstate(clerk, &format!("UPDATE ids SET id = 1 RETURNING {column}")), "42703");
     }
     assert_eq!(rows(clerk, "TABLE places"), ["risky"]);
     let copy = |condition: &str| format!("COPY clients (id) FROM STDIN WHERE {condition}");

@@ -364,9 +364,13 @@ impl Binder<'_> {
     }
 
     fn item_of_table_oid(&self, names: &[&str]) -> Option<&Item> {
+        // A view has none, or it would tell the partition of the row beneath it.
+        let has_one = |item: &&Item| {
+            item.row_type.as_ref().is_some_and(|it| self.catalog.view(ObjectId(it.oid())).is_none())
+        };
         match *names {
-            ["tableoid"] => self.levels.last()?.items.iter().find(|it| it.row_type.is_some()),
-            [ref qualifier @ .., "tableoid"] => self.find_item(qualifier).ok()?,
+            ["tableoid"] => self.levels.last()?.items.iter().find(has_one),
+            [ref qualifier @ .., "tableoid"] => self.find_item(qualifier).ok()?.filter(has_one),
             _ => None,
         }
     }

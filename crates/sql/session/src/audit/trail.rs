@@ -149,11 +149,7 @@ impl Session {
 
     /// What an EXECUTE runs, or else the statement itself.
     fn executed<'a>(&'a self, prepared: &'a Prepared) -> &'a Prepared {
-        let execute = match &prepared.parsed.node {
-            Some(NodeEnum::ExecuteStmt(execute)) => Some(execute),
-            Some(NodeEnum::ExplainStmt(explain)) => crate::statement::explained_execute(explain),
-            _ => None,
-        };
+        let execute = prepared.parsed.node.as_ref().and_then(execute_in);
         let executed = execute.and_then(|it| self.statements.get(&it.name).ok());
         executed.map_or(prepared, |it| it)
     }
@@ -417,6 +413,16 @@ impl Session {
             "statement"
         );
     }
+}
+
+fn execute_in(statement: &NodeEnum) -> Option<&tidepool_query::ast::ExecuteStmt> {
+    let inner = match statement {
+        NodeEnum::ExecuteStmt(execute) => return Some(execute),
+        NodeEnum::ExplainStmt(explain) => &explain.query,
+        NodeEnum::CreateTableAsStmt(create) => &create.query,
+        _ => return None,
+    };
+    execute_in(inner.as_ref()?.node.as_ref()?)
 }
 
 fn csv(field: &str) -> Cow<'_, str> {

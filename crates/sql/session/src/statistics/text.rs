@@ -57,9 +57,27 @@ pub fn normalize(text: &str) -> String {
     normal.trim_end_matches([' ', ';']).to_owned()
 }
 
+/// The value of a SET is a constant even if it is written as a name.
+fn tokens(text: &str) -> impl Iterator<Item = (Token<'_>, &str)> {
+    let (mut is_set, mut is_value) = (None, false);
+    scan(text).map(move |(token, written)| {
+        match token {
+            Token::Gap => {}
+            Token::Other(";") => (is_set, is_value) = (None, false),
+            _ if is_set.is_none() => is_set = Some(written.eq_ignore_ascii_case("set")),
+            _ if is_set == Some(false) => {}
+            _ if !is_value => is_value = written == "=" || written.eq_ignore_ascii_case("to"),
+            Token::Word(_) => return (Token::Constant, written),
+            _ if written.starts_with('"') => return (Token::Constant, written),
+            _ => {}
+        }
+        (token, written)
+    })
+}
+
 /// PostgreSQL's own scanner costs as much as running a short statement, and refuses a text that is
 /// cut short. Here a constant that does not end takes up the rest.
-fn tokens(mut rest: &str) -> impl Iterator<Item = (Token<'_>, &str)> {
+fn scan(mut rest: &str) -> impl Iterator<Item = (Token<'_>, &str)> {
     let mut has_escapes = false;
     std::iter::from_fn(move || {
         let bytes = rest.as_bytes();
@@ -149,6 +167,7 @@ mod tests {
             ("ALTER ROLE \"a'b\" PASSWORD 'it''s' -- it", "ALTER ROLE \"a'b\" PASSWORD $1"),
             ("SELECT E'a\\'é' /* b /* c */ d */, $x$ e $$ f $x$", "SELECT $1 , $2"),
             ("SELECT E'a'\n'b\\'c', 'd\\', a$b$c", "SELECT $1 $2, $3, a$b$c"),
+            ("SET app.key = a, \"b\"; SELECT c = d", "SET app.key = $1, $2; SELECT c = d"),
             ("SELECT 'cut sho", "SELECT $1"),
             ("SELECT é, E'\\", "SELECT é, $1"),
         ] {
