@@ -320,9 +320,10 @@ impl<'a> Connection<'a> {
             self.input.position()
         })?;
         self.session.shed_caches();
-        let is_waiting = self.is_ready && self.input.unread().is_empty();
-        let is_idle = is_waiting && self.session.status() == Status::Idle;
-        let limit = self.session.idle_limit().filter(|_| is_waiting);
+        let is_outside = self.session.status() == Status::Idle;
+        let is_idle = self.is_ready && self.input.unread().is_empty() && is_outside;
+        // Half a message is no request yet.
+        let limit = self.session.idle_limit().filter(|_| self.is_ready);
         let limit = limit.into_iter().chain(self.session.time_left()).min();
         let mut expiry = pin!(limit.map(tokio::time::sleep));
         let mut linger = None;
@@ -358,7 +359,7 @@ impl<'a> Connection<'a> {
             }
             let expired = expiry.as_mut().as_pin_mut().map(|expiry| expiry.poll(context));
             expired.unwrap_or(Poll::Pending).map(|()| {
-                Err(self.session.check_time_left().err().or(Some(idle_too_long(is_idle))))
+                Err(self.session.check_time_left().err().or(Some(idle_too_long(is_outside))))
             })
         })
         .await?;

@@ -214,3 +214,17 @@ fn analyzing_a_database_does_not_deadlock_with_a_migration() {
     assert_eq!(answers, ["ALTER TABLE", "COMMIT"]);
     assert_eq!(analysis.lines(), ["ANALYZE"]);
 }
+
+#[test]
+fn half_a_request_does_not_stop_the_idle_timeouts() {
+    let server = TestServer::start();
+    for (script, farewell) in [
+        ("BEGIN; SET idle_in_transaction_session_timeout = 100", "FATAL 25P03"),
+        ("SET idle_session_timeout = 100", "FATAL 57P05"),
+    ] {
+        let mut client = server.connect();
+        client.query(script).bytes(b"Q\0\0\0\x20SEL").lines();
+        assert!(!client.is_silent_for(Duration::from_secs(30)), "{script}");
+        assert_eq!(tidepool_testbed::describe(&client.receive().unwrap()).unwrap(), farewell);
+    }
+}
