@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 756: 729 fixed, 9 refused, 5 left, 13 no bug.
+Of 758: 731 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -169,6 +169,7 @@ Of 756: 729 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [An answer was made up, or held back](answers-out-of-turn.md) | fixed |
 | wrong | [A drain told a driver to retry a payment that had committed](drain-says-retry.md) | fixed |
 | promise | [A failed COPY left a listener deaf](failed-copy-deafens-a-listener.md) | fixed |
+| promise | [Half a request turned the idle timeouts off](half-a-request-stops-the-idle-timeout.md) | fixed |
 | promise | [A transaction manager was not told why its connection ended](manager-is-not-told-why.md) | fixed |
 
 ## fast-path
@@ -575,6 +576,7 @@ Of 756: 729 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A table's row type knew neither its numbering nor its domains](row-type-lacked-numbering-and-domains.md) | fixed |
 | wrong | [A row variable kept the columns from before a migration](row-variable-keeps-old-columns.md) | fixed |
 | wrong | [A virtual column kept the values of its old type](virtual-column-kept-its-rounding.md) | fixed |
+| stop | [After an upgrade, logins waited for a prepared transaction that no one could finish](upgrade-waits-for-a-table-that-an-index-reads.md) | fixed |
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 
 ## snapshots

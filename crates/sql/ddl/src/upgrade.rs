@@ -50,7 +50,7 @@ fn steps_of(catalog: &Catalog, table: &Table) -> impl Iterator<Item = UpgradeSte
         .map(|work| UpgradeStep { table: table.id, work })
 }
 
-/// Does nothing if another connection has come first.
+/// The caller holds the database's upgrade lock. Does nothing if another connection has come first.
 pub async fn take_step(
     host: &mut dyn Host,
     step: UpgradeStep,
@@ -92,9 +92,6 @@ impl Ddl<'_> {
             catalog.table(step.table).is_some_and(|it| steps_of(catalog, it).any(|it| it == step))
         };
         let mode = tidepool_txn::TableLockMode::Exclusive;
-        self.transaction
-            .hold_table_lock(self.catalog().own_database().upgrade_lock(), mode, true)
-            .await?;
         let catalog = self.session.current().await?;
         if !is_due(&catalog) {
             return Ok(false);

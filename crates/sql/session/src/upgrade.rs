@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidepool_catalog::{Catalog, ObjectId, Role};
 use tidepool_ddl::{UpgradeStep, upgrade_steps};
-use tidepool_query::OutputColumn;
-use tidepool_txn::{EngineError, Interrupt};
+use tidepool_query::{Host, OutputColumn};
+use tidepool_txn::{EngineError, Interrupt, TableLockMode};
 use tidepool_types::{Context, Result, SqlError, Value};
 
 use crate::shared::despite_recovery;
@@ -19,7 +19,8 @@ const SETTINGS: [(&str, &str); 6] = [
     ("role", "none"),
     ("transaction_timeout", "0"),
     ("statement_timeout", "0"),
-    ("lock_timeout", "0"),
+    // A function may read a table that a prepared transaction holds, which someone must log in to finish.
+    ("lock_timeout", "1s"),
     ("session_replication_role", "origin"),
     ("tidepool.confine_code", "on"),
 ];
@@ -91,7 +92,10 @@ impl Session {
             let upgrading = async {
                 despite_recovery(async || self.catalog.current().await).await?;
                 self.begin(None).await?;
-                tidepool_ddl::upgrade(self, step, failure).await?;
+                // Another connection's step may take long, so this wait alone has no timeout.
+                let (lock, alarm) = (self.login.database.upgrade_lock(), self.alarm.clone());
+                self.transaction().hold_table_lock(lock, TableLockMode::Exclusive, true).await?;
+                alarm.watch(pin!(tidepool_ddl::upgrade(self, step, failure))).await?;
                 tidepool_base::await_apart!(self.commit())
             };
             let Err::<(), SqlError>(error) = upgrading.await else { break };

@@ -460,6 +460,20 @@ fn its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept() {
 }
 
 #[test]
+fn no_login_waits_for_its_prepared_transaction_through_an_indexs_function() {
+    let written = Written::named("held-lookup");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    let config = cluster.config(0);
+    let manager = std::thread::spawn(move || {
+        rows(&mut config.connect(NoTls).unwrap(), "COMMIT PREPARED 'reload'")
+    });
+    eventually("the transaction is finished", || manager.is_finished());
+    manager.join().unwrap();
+    assert_eq!(sqlstate(&mut cluster.connect(0), "INSERT INTO payments VALUES (1)"), "23505");
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
 fn its_sound_indexes_are_not_rebuilt_for_a_domain_out_of_reach() {
     let written = Written::named("sound-calls");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
