@@ -39,7 +39,7 @@
 - A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.
 - After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
 - Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.
-- After two disks were both rolled back, a late witness's Raft log may conflict with the others'. The status says "Ready for `tidepool upgrade`" while the control plane is down.
+- The status says "Ready for `tidepool upgrade`" while the control plane is down.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. Not traced.
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - A CACHE sequence may draw ahead of an earlier statement's wait. A waiting batch has entered its later statements' tables, which may give 40P01. The simulator does not exercise `txn/src/transaction/waits.rs`.

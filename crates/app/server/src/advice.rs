@@ -19,7 +19,7 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
     let is_needed = |it: &StoreId| {
         voters.contains(it)
             || is_awaited(*it)
-            || map.all_placements().any(|(.., slice)| slice.role_of(*it).is_some())
+            || map.has_role(*it)
     };
     let missing = Vec::from_iter(
         stores.keys().copied().filter(|it| margin.status(*it).is_none()).filter(is_needed),

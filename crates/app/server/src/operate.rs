@@ -103,7 +103,7 @@ pub async fn accept_loss(
     let map = options.book().map();
     let is_needed = |store| {
         map.store(store).is_none_or(|it| it.votes)
-            || map.all_placements().any(|(.., it)| it.role_of(store).is_some())
+            || map.has_role(store)
     };
     // Accepting bad disks excuses no missing store: those that need one go on waiting for it.
     let is_for_bad_disks = without.is_empty()
@@ -119,10 +119,10 @@ pub async fn accept_loss(
         }
     }
 
-    // Numbers can have been forgotten only if some voter has yet to recover them.
+    // Numbers can have been forgotten if some voter has yet to recover them, or two did so from bad disks.
     let mut controls = remaining.iter().filter_map(|(_, status)| status.control.as_ref());
-    let leap =
-        controls.any(|control| control.waiting_for.is_some()).then(|| rand::random::<u64>() | 1);
+    let may_have_forgotten = is_for_bad_disks || controls.any(|it| it.waiting_for.is_some());
+    let leap = may_have_forgotten.then(|| rand::random::<u64>() | 1);
     // Those that already vote must hear of the leap before another's vote lets them lead.
     remaining.sort_by_key(|(_, status)| status.obstacle().is_some());
     for (address, _) in &remaining {

@@ -18,7 +18,7 @@ use tidepool_membership::{
 };
 use tidepool_net::{Addresses, Dialer, Greeting, Link, Party, Secret, Service, now};
 use tidepool_store_client::StoreMap;
-use tidepool_store_client::map::{COPIES, FEW_STORES};
+use tidepool_store_client::map::FEW_STORES;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -337,7 +337,7 @@ impl Plane {
         // A store that is silent, and need not be heard, must not hold up the others.
         let (mut records, mut asked, mut asking) =
             (BTreeMap::new(), BTreeSet::new(), JoinSet::new());
-        let mut is_cold_start = true;
+        let mut running = BTreeSet::new();
         loop {
             for store in self.informants(&records).filter(|store| asked.insert(*store)) {
                 // A record grows with the stores.
@@ -354,18 +354,15 @@ impl Plane {
             while let Some(Ok((store, record))) = asking.try_join_next() {
                 asked.remove(&store);
                 records.remove(&store);
-                is_cold_start &= !matches!(record, Ok((_, true)));
+                running.remove(&store);
+                running.extend(matches!(record, Ok((_, true))).then_some(store));
                 records.extend(record.map(|(record, _)| (store, record)));
             }
             let (map, has_heard) =
                 (self.map(), |store| store == self.me() || records.contains_key(&store));
-            let has_witnesses = is_cold_start && self.are_few() && map.members().count() > COPIES;
             let answers = Answers {
-                witnesses: map
-                    .members()
-                    .filter(|_| has_witnesses)
-                    .map(|(store, _)| store.0)
-                    .collect(),
+                witnesses: if self.are_few() { map.last_witnesses() } else { Vec::new() },
+                running: running.clone(),
                 are_all: map.cluster.is_some() && map.members().all(|(store, _)| has_heard(store)),
                 records: records.clone(),
                 named_voters: self.named_voters(),

@@ -7,9 +7,13 @@
 //! Who the voters are is in the most recent log. Had they changed since, one of them would have a later log. It takes all
 //! of them, since the one that is not heard may be that candidate or leader.
 //!
-//! A store that was taken out of the voters is not waited for, unless it could still be elected. But a cold start beside an
-//! empty voter waits for every store, as logs and pages do. Were a second disk old, the others would go on from a log that one has outgrown.
+//! A store that was taken out of the voters is not waited for, unless it could still be elected. But a cold start that rests on
+//! one voter's record waits for the last witnesses, as logs and pages do.
+//!
+//! **A quorum that runs has the last word.** After two bad disks it may have gone on from a log that a late store has outgrown.
+//! Raft can't bring two such logs together, so that store drops its own, as if its disk were empty.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::alias::{EntryOf, LeaderIdOf};
@@ -32,10 +36,38 @@ pub(crate) struct Answers {
     pub are_all: bool,
     /// The voters that the map names, or the first stores.
     pub named_voters: BTreeSet<u16>,
-    /// Those that are awaited too, if some voter is empty.
-    pub witnesses: BTreeSet<u16>,
+    /// Those of them that have recovered.
+    pub running: BTreeSet<StoreId>,
+    /// Those that a cold start awaits too, if all voters but one are empty.
+    pub witnesses: Vec<StoreId>,
     /// If an operator has said to go on even though promises may have been forgotten: without whom.
     pub given_up: Option<Vec<StoreId>>,
+}
+
+fn voters_in(record: &Record) -> BTreeSet<u16> {
+    record.lists_of_voters().iter().flatten().copied().collect()
+}
+
+/// The first of equals wins.
+fn newest_of<'a>(records: impl IntoIterator<Item = &'a Record>) -> Option<&'a Record> {
+    records.into_iter().min_by_key(|record| Reverse(record.last_log_id()))
+}
+
+impl Answers {
+    /// If a quorum runs: the records of those that run, and of their voters. Our own counts only
+    /// beside another voter that recovers, whose disk may be the bad one.
+    fn of_running_quorum<'a>(&'a self, me: StoreId, own: &'a Record) -> Option<Vec<&'a Record>> {
+        let running = || self.running.iter().map(|store| &self.records[store]);
+        let has_quorum = |voters: &BTreeSet<u16>| {
+            2 * self.running.iter().filter(|it| voters.contains(&it.0)).count() > voters.len()
+        };
+        let lists = newest_of(running())?.lists_of_voters();
+        (!lists.is_empty() && lists.iter().all(has_quorum)).then_some(())?;
+        let voters = BTreeSet::from_iter(running().flat_map(voters_in).map(StoreId));
+        let recovering = || voters.difference(&self.running).filter_map(|it| self.records.get(it));
+        let own = (voters.contains(&me) && recovering().next().is_some()).then_some(own);
+        Some(running().chain(recovering()).chain(own).collect())
+    }
 }
 
 pub(crate) fn recover(
@@ -45,10 +77,8 @@ pub(crate) fn recover(
 ) -> Result<Recovery, ControlError> {
     let Answers { records: others, named_voters, given_up, .. } = answers;
     let records: Vec<_> = [own].into_iter().chain(others.values()).collect();
-    // The last of equals wins, and that should be our own.
-    let newest = *records.iter().rev().max_by_key(|record| record.last_log_id()).unwrap_or(&own);
-    let voters_in =
-        |record: &Record| BTreeSet::from_iter(record.lists_of_voters().iter().flatten().copied());
+    let sources = answers.of_running_quorum(me, own).unwrap_or_else(|| records.clone());
+    let newest = newest_of(sources.iter().copied()).unwrap_or(own);
     let voters =
         Some(voters_in(newest)).filter(|it| !it.is_empty()).unwrap_or(named_voters.clone());
     let voting = || others.iter().filter(|(store, _)| voters.contains(&store.0)).map(|it| it.1);
@@ -61,8 +91,12 @@ pub(crate) fn recover(
     let awaited = &voters | &voting().flat_map(voters_in).filter(could_be_elected).collect();
     let with_own = voting().chain(voters.contains(&me.0).then_some(own));
     let blank = with_own.filter(|record| record.last_log_id().is_none()).count();
-    let has_lost_a_disk = blank > 0 && newest.last_log_id().is_some();
-    let awaited = if has_lost_a_disk { &awaited | &answers.witnesses } else { awaited };
+    let rests_on_one = answers.running.is_empty()
+        && newest.last_log_id().is_some()
+        && blank > 0
+        && blank + 1 >= voters.len();
+    let witnesses = answers.witnesses.iter().filter(|_| rests_on_one).map(|store| store.0);
+    let awaited = &awaited | &witnesses.collect();
     let unheard =
         awaited.into_iter().map(StoreId).filter(|it| *it != me && !others.contains_key(it));
     let (abandoned, silent): (Vec<_>, Vec<_>) =
@@ -88,11 +122,13 @@ pub(crate) fn recover(
         return Ok(Recovery::Waiting(reason.to_owned()));
     }
 
-    let votes = records.iter().filter_map(|record| record.vote);
+    let votes = sources.iter().filter_map(|record| record.vote);
     let vote = votes.reduce(|highest, vote| if vote > highest { vote } else { highest });
-    // A store that was not heard may hold entries that we sent as its leader and have forgotten.
+    // A store that was not heard may hold entries that we sent as its leader and have forgotten, or have dropped.
     // To lead on in that term would give their places to others.
-    let vote = vote.map(|vote| match vote.leader_id.node_id == me.0 && !answers.are_all {
+    let has_all =
+        answers.are_all && records.iter().all(|it| it.last_log_id() <= newest.last_log_id());
+    let vote = vote.map(|vote| match vote.leader_id.node_id == me.0 && !has_all {
         true => Vote::new(vote.leader_id.term.saturating_add(1), me.0),
         false => vote,
     });
@@ -166,6 +202,7 @@ mod tests {
                 records,
                 are_all,
                 named_voters: [0, 1, 2].into(),
+                running: [].into(),
                 witnesses: [].into(),
                 given_up,
             },

@@ -352,3 +352,28 @@ fn a_voter_that_was_taken_out_is_at_no_moment_ready_before_it_is_back_in() {
     voters.stop(0);
     voters.advance();
 }
+
+#[test]
+fn a_late_store_whose_log_has_outgrown_that_of_two_old_disks_takes_theirs() {
+    let mut voters = Voters::created();
+    voters.write_off(2);
+    let old_disks = [voters.files(0), voters.files(1)].concat();
+    voters.start(2);
+    for _ in 0..6 {
+        eventually(|| (0..3).all(|store| voters.votes(store)));
+        (0..8).for_each(|_| _ = voters.advance());
+        let (runtime, plane) = voters.running[voters.leader()].as_ref().unwrap();
+        runtime.block_on(plane.step_down());
+    }
+    let forgotten = voters.advance();
+    voters.all_reach(&forgotten);
+    (0..3).for_each(|store| voters.stop(store));
+    old_disks.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    (0..2).for_each(|store| voters.start(store));
+    voters.advance();
+
+    voters.start(2);
+    eventually(|| voters.votes(2));
+    let state = voters.advance();
+    voters.all_reach(&state);
+}

@@ -1,6 +1,6 @@
 //! What the status and the commands say and do while some store is missing.
 
-use tidepool_testbed::{Background, eventually, rows, succeed};
+use tidepool_testbed::{Background, Cluster, eventually, rows, succeed};
 
 use crate::control::behind_relays;
 use crate::healing::status;
@@ -64,22 +64,48 @@ fn the_consoles_link_names_a_process_that_answers() {
     assert!(link.starts_with(&format!("http://{}/", cluster.process("store2").http)), "{link}");
 }
 
+fn await_text(cluster: &Cluster, text: &str) {
+    eventually(text, || status(cluster).to_string().contains(text));
+}
+
+/// The power fails, and the first of the `living` stores loses its disk.
+fn start_cold_with_a_lost_disk(cluster: &Cluster, living: &[&str]) {
+    living.iter().for_each(|store| cluster.pause(store));
+    cluster.kill_all();
+    cluster.wipe(living[0]);
+    living.iter().chain(&["node0"]).for_each(|name| cluster.restart(name));
+}
+
 #[test]
-fn a_cold_start_beside_a_lost_disk_elects_no_one_until_a_dead_store_is_given_up() {
+fn a_cold_start_beside_a_lost_disk_waits_for_a_dead_store_only_if_it_rests_on_one_disk() {
     let cluster = start("--stores 4 --nodes 1 --threads 1");
+    let expect_the_row = || {
+        cluster.wait_until_ready("node0");
+        assert_eq!(rows(&mut cluster.connect(0), "SELECT n FROM t"), ["1"]);
+    };
+    let await_margin = || {
+        eventually("a store can be lost again", || {
+            let status = status(&cluster);
+            status["spare_stores"] == 1 && status["healing"].is_null()
+        });
+    };
     cluster.kill("store3");
     rows(&mut cluster.connect(0), "CREATE TABLE t AS SELECT 1 AS n");
-    let await_text = |text: &str| eventually(text, || status(&cluster).to_string().contains(text));
-    await_text("hold all that store 3 acknowledged");
-    (0..3).for_each(|number| cluster.pause(&format!("store{number}")));
-    cluster.kill_all();
-    cluster.wipe("store2");
-    ["store0", "store1", "store2", "node0"].into_iter().for_each(|name| cluster.restart(name));
-    await_text("accept-loss --without 3 ");
+    await_text(&cluster, "hold all that store 3 acknowledged");
+    // Before its share is rebuilt, and after.
+    for _ in 0..2 {
+        start_cold_with_a_lost_disk(&cluster, &["store2", "store0", "store1"]);
+        expect_the_row();
+        await_margin();
+    }
+
+    cluster.kill("store0");
+    await_text(&cluster, "hold all that store 0 acknowledged");
+    start_cold_with_a_lost_disk(&cluster, &["store2", "store1"]);
+    await_text(&cluster, "accept-loss --without 0,3 ");
     std::thread::sleep(std::time::Duration::from_secs(2));
     let status = status(&cluster);
     assert!(status["stores"].as_array().unwrap().iter().all(|it| it["leads"] == false), "{status}");
-    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "3"]));
-    cluster.wait_until_ready("node0");
-    assert_eq!(rows(&mut cluster.connect(0), "SELECT n FROM t"), ["1"]);
+    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "0,3"]));
+    expect_the_row();
 }

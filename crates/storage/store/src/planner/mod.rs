@@ -99,8 +99,7 @@ pub fn next_map(committed: &Arc<StoreMap>, surveys: &[Survey; 2]) -> Option<Stor
     }
     roster::choose_voters(&mut map, surveys);
     for (store, entry) in base.members() {
-        let is_idle = || base.all_placements().all(|(.., it)| it.role_of(store).is_none());
-        if entry.state == StoreState::Leaving && !entry.votes && is_idle() {
+        if entry.state == StoreState::Leaving && !entry.votes && !base.has_role(store) {
             map.stores[usize::from(store.0)].state = StoreState::Removed;
         }
     }

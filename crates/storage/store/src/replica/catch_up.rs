@@ -378,7 +378,7 @@ impl Share {
 
     fn choose_boot(&mut self, replica: &mut Replica) -> bool {
         let (seat, floor) = (self.seat, boot_before(self.tenure().generation));
-        let latest = self.standing.boots[seat].max(self.catch_up.rumoured_boot);
+        let latest = self.latest_boot(seat);
         let is_relied_on = self.catch_up.has_unwell_peer || self.has_waived_a_source();
         let needs_witnesses = is_relied_on && (latest > 0 || replica.was_empty);
         let awaited = needs_witnesses.then(|| replica.awaited_witness(self)).flatten();

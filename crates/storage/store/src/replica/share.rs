@@ -154,6 +154,12 @@ impl Share {
         self.placement.seats[self.seat]
     }
 
+    /// The highest number that it has heard of. Its own disk may lack that of its own seat.
+    pub fn latest_boot(&self, seat: Seat) -> u64 {
+        let rumoured = if seat == self.seat { self.catch_up.rumoured_boot } else { 0 };
+        self.standing.boots[seat].max(rumoured)
+    }
+
     /// The other seats, with their holders.
     pub fn peers(&self) -> impl Iterator<Item = (Seat, StoreId)> + Clone {
         self.placement.holders().enumerate().filter(|(seat, _)| *seat != self.seat)

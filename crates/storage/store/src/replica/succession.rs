@@ -127,7 +127,7 @@ impl Share {
 
     /// Whether the former holder's boot, as it says in `word`, can still be carried on.
     pub fn may_inherit(&mut self, word: &Word) -> bool {
-        let latest = self.standing.boots[self.seat].max(self.catch_up.rumoured_boot);
+        let latest = self.latest_boot(self.seat);
         self.succession.heir.take_if(|_| !word.serves || word.standing.boots[self.seat] < latest);
         self.succession.heir.is_some()
     }

@@ -183,13 +183,16 @@ fn an_empty_disk_that_first_hears_an_old_map_is_still_a_bad_one() {
 }
 
 /// D is healed away, C dies, B's disk is copied, and D is back while A and B write. Then all lose power, and B's
-/// disk is put back. D has not started yet.
-fn with_a_witness_that_was_away(disk_of_a: Disk, restarts_first: bool, seed: u64) -> Cluster {
+/// disk is put back. D has not started yet. Unless the copy `misses_c`, the disks are those of an earlier power cut.
+fn with_a_witness_that_was_away(disk_of_a: Disk, restarts_first: bool, misses_c: bool, seed: u64) -> Cluster {
     let mut cluster = Cluster::with(4, seed);
     cluster.crash(D);
     cluster.await_balance();
     cluster.leader = None;
     cluster.crash(C);
+    if misses_c {
+        cluster.refuse_calls(C, true);
+    }
     cluster.run(500);
     let [old_a, old_b] = [A, B].map(|store| cluster.snapshot(store));
     if restarts_first {
@@ -216,7 +219,7 @@ fn with_a_witness_that_was_away(disk_of_a: Disk, restarts_first: bool, seed: u64
 
 #[test]
 fn a_cold_start_beside_a_lost_disk_waits_for_a_witness_that_was_away() {
-    let mut cluster = with_a_witness_that_was_away(Disk::Empty, false, 0);
+    let mut cluster = with_a_witness_that_was_away(Disk::Empty, false, true, 0);
     assert_eq!(try_to_read(&mut cluster), None);
     assert_eq!(cluster.status(B).pages.condition, Condition::WaitingFor(StoreId(3)));
     cluster.boot(D);
@@ -224,11 +227,35 @@ fn a_cold_start_beside_a_lost_disk_waits_for_a_witness_that_was_away() {
 }
 
 #[test]
+fn one_bad_disk_makes_no_cold_start_wait_for_a_store_that_was_dead_before() {
+    for (stores, is_healed) in [4, 5, 7].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for disk in [Disk::Old, Disk::Empty] {
+            let mut cluster = Cluster::with(stores, 0);
+            let old = cluster.snapshot(A);
+            cluster.crash(D);
+            cluster.refuse_calls(D, true);
+            cluster.run(2000);
+            if is_healed {
+                cluster.await_balance();
+            }
+            cluster.save(1, image(0, 1, "saved"));
+            cluster.run(300);
+            cluster.nodes.clear();
+            let rest = Vec::from_iter(cluster.stores().into_iter().filter(|it| *it != D));
+            rest.iter().for_each(|store| cluster.boot(*store));
+            cluster.boot_from(A, if matches!(disk, Disk::Old) { old } else { Default::default() });
+            cluster.run_until(|it| rest.iter().all(|store| it.status(*store).is_ready()));
+            assert_eq!(try_to_read(&mut cluster).as_deref(), Some("saved"));
+        }
+    }
+}
+
+#[test]
 fn a_late_witness_stops_two_bad_disks_whoever_has_restarted_and_whomever_it_hears_first() {
     let restarts: [&[Party]; 5] = [&[], &[A], &[B], &[B, A, B], &[A, B, C, A, B]];
-    for (seed, restarted) in (0..20).zip(restarts.into_iter().cycle()) {
+    for (seed, restarted) in (0..30).zip(restarts.into_iter().cycle()) {
         for disk in [Disk::Whole, Disk::Old, Disk::Empty] {
-            let mut cluster = with_a_witness_that_was_away(disk, seed % 2 == 1, seed);
+            let mut cluster = with_a_witness_that_was_away(disk, seed % 2 == 1, seed >= 20, seed);
             [A, B, C].into_iter().for_each(|store| cluster.accept_loss(store, &[D]));
             cluster.run(1000);
             for &store in restarted {
