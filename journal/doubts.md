@@ -13,10 +13,7 @@
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
-- `simulator --seed 580 --stack full` once left the control plane without a leader for good. A store that was elected in a joint change of voters appended the list that leaves it out, and
   stopped leading before anyone else had that. The others needed its vote, and had shorter logs. The simulator's stand-in for Raft steps down too early there, but a crash at that moment may do the same to openraft.
-- The status may count a successor as able to lose a store while it needs both peers, after its former holder has restarted.
-- A store that is upgraded on a full disk has no witness file, so a bad sector would end it at each start.
 - A fatal error's last message may keep a process from exiting, if its standard error has stalled.
 - An operator's command has no time limit on the first lookup of a name that never resolves.
 - A long query string of nothing but SET or LISTEN may not heed a cancel.
@@ -30,16 +27,13 @@
 - `tidepool check` got 42704 for an indexed function whose body names a type of `public` without its schema.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
 - A volatile row with an ICU field is computed twice as an aggregate's sort key. A volatile call that is part of an ORDER BY key shares the select list's.
-- If most listed stores are down and only one of another cluster answers, a new process adopts that cluster.
 - A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
 - A way back that `69d893fa` made has a slot whose name is not random, so `go-back` may accept another cluster.
-- After a crash the control plane may stay without a leader. The simulator's stand-in for Raft does in `--seed 580 --stack full` of `e762a35b`.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The table lock of a bare Parse may outlast ROLLBACK TO. An enum variable may give 22P02 after ADD VALUE and COMMIT. A partition's trigger may be unable to pass NEW as its parent's row.
 - A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.
 - After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
 - Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.
-- The status says "Ready for `tidepool upgrade`" while the control plane is down.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. Not traced.
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - A CACHE sequence may draw ahead of an earlier statement's wait. A waiting batch has entered its later statements' tables, which may give 40P01. The simulator does not exercise `txn/src/transaction/waits.rs`.
@@ -49,6 +43,7 @@
 
 - A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
   bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
+- If most listed stores are down, and the one that answers is of another cluster with the same secret, a new process adopts that cluster. A list whose other stores have moved looks just the same, and must work.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
   A CHECK with such a list got 53200 at `--memory-mib 500`.
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.

@@ -18,3 +18,16 @@ A and B see the same bytes in both. So they serve in the second too, without com
 | **Wait, and name the step** | `accept-loss --without B` loses nothing here. It is the operator's promise that B's word is never used |
 
 No fix was built. With three stores none exists that keeps both other promises. With more, stores outside the slice could record C's return, if every boot that leaves a peer out asked them.
+
+## A second try
+
+The store's `write_off::a_written_off_store_that_returned_by_one_peer_would_lose_commits_to_one_bad_disk` runs both histories. The second loses its acknowledged entry to one wiped disk.
+The root is that the quorums {A, B} and {A, C} share only A, whose disk may be the bad one. So one of them must be barred, and that is chosen before anyone knows which store fails next.
+
+| Option | What decided |
+|---|---|
+| B keeps its word in memory while C's machine accepts calls, and C returns once B's port is closed | A firewall's refusal looks like a closed port, and B's word would then be used. Safety would rest on a guess |
+| The same, on the word of a watcher like a node's | It helps only a pause followed by a kill, and no cut or lost machine. A power cut beside a hung store would wait instead |
+| B's word lapses unless A renews it | A is down just when the word is needed |
+| The nodes remember C's return | They keep nothing through a power cut |
+| The control plane remembers it | Its voters are A and B by then, for the same reason |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 758: 731 fixed, 9 refused, 5 left, 13 no bug.
+Of 768: 741 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -822,10 +822,12 @@ Of 758: 731 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [An empty disk passed for whole if the first map that it heard was old](old-map-clears-an-empty-disk.md) | fixed |
 | loss | [Read errors that passed destroyed intact pages](passing-read-errors-destroyed-pages.md) | fixed |
 | loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
+| loss | [The status said that giving up a store lost nothing, beside a disk that was known to be bad](status-overlooks-a-known-loss.md) | fixed |
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
 | loss | [A cold start on two bad disks did not wait for a witness that had once been away](witness-that-was-away-not-awaited.md) | fixed |
 | loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
+| stop | [After a power cut and one lost disk, the cluster waited for a store that had died before](cold-start-waits-for-a-dead-store.md) | fixed |
 | stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
 | stop | [Copies of a cluster that was stopped in handovers never started](copied-in-a-handover-never-starts.md) | fixed |
 | stop | [A cut between two of three zones stopped every node](cut-between-two-zones.md) | fixed |
@@ -840,13 +842,16 @@ Of 758: 731 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [Full stores stopped cleaning with a twentieth of their files still garbage](full-stores-keep-garbage.md) | fixed |
 | stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | fixed |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
+| stop | [After two old disks, a late store's Raft log conflicted with the others'](late-witness-breaks-raft.md) | fixed |
 | stop | [A cluster of 180 stores kept no leader](many-stores-kept-no-leader.md) | fixed |
+| stop | [A store that was upgraded on a full disk could not tell a bad sector](no-witness-file-on-a-full-disk.md) | fixed |
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
+| stop | [A cold start beside a dead store stalled, if the wiped store was the quicker one](stand-in-loses-a-race-with-a-wiped-peer.md) | fixed |
 | stop | [A restarted store said that it was ready before it was a voter again](store-is-ready-before-it-votes.md) | fixed |
 | stop | [An address in `--stores` where no store ran hid the store of that position](unused-address-hides-a-store.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
@@ -854,7 +859,9 @@ Of 758: 731 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [A node's first 08007 raised no alert](alert-misses-the-first-unknown-outcomes.md) | fixed |
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |
 | promise | [`check` failed on sound clusters](check-fails-on-sound-clusters.md) | fixed |
+| promise | [`check` passed over the copies of a slice that their store did not serve](check-passes-over-a-slice-that-is-not-served.md) | fixed |
 | promise | [Commands acted on another cluster than `--dir` named](commands-act-on-another-cluster.md) | fixed |
+| promise | [Commits that fitted only one by one ended with an unknown outcome](commits-that-fit-only-one-by-one.md) | fixed |
 | promise | [The console's link named a dead node](console-link-names-a-dead-node.md) | fixed |
 | promise | [The last fix for the simulator's seed 430 had no scripted test](detour-resumes-without-a-test.md) | fixed |
 | promise | [An encrypted store refused a fresh disk for its logs](encrypted-log-disk.md) | fixed |
@@ -872,7 +879,10 @@ Of 758: 731 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [A store's removal was refused just after another had joined](removal-refused-after-a-join.md) | fixed |
 | promise | [A store that was to replace a dead one exited, or was said to have its share too soon](replacing-a-dead-store.md) | fixed |
 | promise | [The status counted a store that no node could reach](status-counts-a-cut-off-store.md) | fixed |
+| promise | [The status counted a successor that needed both of its peers](status-counts-a-successor-that-boots.md) | fixed |
 | promise | [With several stores missing, the status named no step](status-names-no-step-for-a-lost-zone.md) | fixed |
+| promise | [The status offered an upgrade to a cluster that had the newest format](status-offers-an-upgrade-while-down.md) | fixed |
 | promise | [On full disks, a temporary table could not be dropped](temporary-table-not-dropped-on-full-disks.md) | fixed |
 | promise | [No timeout ended a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
+| promise | [After an outage, two copies could share a zone for good](zone-does-not-get-its-share-back.md) | fixed |

@@ -1,8 +1,8 @@
 //! What an operator should know or do about stores that are not well.
 
 use tidepool_base::StoreId;
-use tidepool_store::{Condition, Lane};
-use tidepool_store_client::map::Placement;
+use tidepool_store::Lane;
+use tidepool_store::outlook::{self, Risk};
 
 use crate::StoreStatus;
 use crate::margin::Margin;
@@ -12,15 +12,11 @@ pub(crate) fn about(margin: &Margin) -> Option<String> {
     let running = || stores.keys().filter_map(|store| margin.status(*store));
     let is_awaited = |store: StoreId| {
         running().any(|status| {
-            status.data.conditions().contains(&&Condition::WaitingFor(store))
+            outlook::awaits(&status.data, store)
                 || status.control.as_ref().is_some_and(|it| it.waiting_for.is_some())
         })
     };
-    let is_needed = |it: &StoreId| {
-        voters.contains(it)
-            || is_awaited(*it)
-            || map.has_role(*it)
-    };
+    let is_needed = |it: &StoreId| voters.contains(it) || is_awaited(*it) || map.has_role(*it);
     let missing = Vec::from_iter(
         stores.keys().copied().filter(|it| margin.status(*it).is_none()).filter(is_needed),
     );
@@ -59,33 +55,24 @@ fn about_a_wait(margin: &Margin, missing: &[StoreId]) -> String {
         [dead] => format!("start store {dead}. If its disk is gone"),
         _ => format!("start stores {}. If the disk of one is gone", numbers.join(", ")),
     };
-    // Of the stores that may hold one slice's newest data.
-    let most_among = |stores: &[StoreId]| {
-        let holding =
-            |it: &Placement| stores.iter().filter(|store| it.may_hold_newest(**store)).count();
-        margin.map.all_placements().map(|(.., placement)| holding(placement)).max().unwrap_or(0)
-    };
-    let has_lost_data = |store: &StoreId| {
-        margin
-            .status(*store)
-            .is_some_and(|it| Lane::ALL.iter().any(|lane| it.data.lane(*lane).has_lost_data))
-    };
-    let mut lost = margin.stores.keys().copied().filter(has_lost_data);
-    let risk = match lost.find(|lost| most_among(&[missing, &[*lost]].concat()) > 1) {
-        _ if most_among(missing) > 1 => {
+    let risk = match outlook::risk_without(margin.map, missing, |it| Some(&margin.status(it)?.data))
+    {
+        Risk::SharedSlice => {
             "some of them share a slice, so that drops any commits that only they held".to_owned()
         }
-        Some(lost) if missing.len() == 1 => {
+        Risk::Beside(lost) if missing.len() == 1 => {
             format!(
                 "store {lost} has lost data, so that drops any commits that only these two held"
             )
         }
-        Some(lost) => format!(
+        Risk::Beside(lost) => format!(
             "store {lost} has lost data, so that drops any commits that only it and one of them held"
         ),
-        None => "that loses nothing if all other stores have the directories that they last ran \
+        Risk::Nothing => {
+            "that loses nothing if all other stores have the directories that they last ran \
                  with, which they can't prove"
-            .to_owned(),
+                .to_owned()
+        }
     };
     format!(
         "to end the wait, {start}, start it on an empty directory. If it can't be started, run \

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 use tidepool_base::StoreId;
+use tidepool_store::outlook;
 use tidepool_store_client::map::{Cause, Handover};
 use tidepool_store_client::{Lane, StoreMap};
 
@@ -61,24 +62,13 @@ impl Margin<'_> {
             let is_reached = lanes.iter().all(|lane| !missed.contains(&(store, *lane)));
             self.status(store).filter(|status| is_reached && counts(status))
         };
-        let of_slices = self.map.all_placements().map(|(lane, slice, placement)| {
-            let status = |store| status_in(&[lane], store);
-            let serves = |it: &&StoreStatus| it.data.lane(lane).serves(slice);
-            // A handover takes a moment, and any one store may fail in it.
-            let is_in_handover = |&(seat, holder): &(_, StoreId)| {
-                let former = placement.former_in(seat).and_then(|former| status(former.store));
-                former.is_some()
-                    && status(holder).is_some_and(|it| it.data.is_ready() && !serves(&it))
-            };
-            let serving = placement.holders().filter_map(status).filter(serves).count();
-            (serving + placement.holders().enumerate().filter(is_in_handover).count())
-                .checked_sub(placement.quorum())
-        });
+        let of_slices =
+            outlook::spare(self.map, |store, lane| Some(&status_in(&[lane], store)?.data));
         let votes =
             |it: &&StoreStatus| it.control.as_ref().is_some_and(|it| it.waiting_for.is_none());
         let status = |store| status_in(&Lane::ALL, store);
         let voting = self.voters.iter().copied().filter_map(status).filter(votes).count();
-        of_slices.chain([voting.checked_sub(self.voters.len() / 2 + 1)]).min().flatten()
+        of_slices.min(voting.checked_sub(self.voters.len() / 2 + 1))
     }
 
     pub fn zones(&self) -> BTreeSet<&String> {

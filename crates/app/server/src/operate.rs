@@ -101,10 +101,7 @@ pub async fn accept_loss(
     }
     let mut remaining = Vec::new();
     let map = options.book().map();
-    let is_needed = |store| {
-        map.store(store).is_none_or(|it| it.votes)
-            || map.has_role(store)
-    };
+    let is_needed = |store| map.store(store).is_none_or(|it| it.votes) || map.has_role(store);
     // Accepting bad disks excuses no missing store: those that need one go on waiting for it.
     let is_for_bad_disks = without.is_empty()
         && stores.values().any(|it| it.status.as_ref().is_ok_and(|it| it.data.is_bereft()));

@@ -10,6 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, PageId, TreeId};
 
+/// A commit has no space set aside if the stores have room for so many like it.
+pub const AMPLE_ROOM_FACTOR: u64 = 1024;
+/// See [`StorageCommand::SetAside`].
+pub const SET_ASIDE_FOR: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// Numbers the entries of one log: 0, 1, 2 and so on, without gaps.
 pub type LogIndex = u64;
 
@@ -57,6 +62,9 @@ pub enum Urgency {
 pub enum StorageCommand {
     /// Appends the next entry, of at most 128 MiB, to the node's own log. Several may be in flight.
     Append { index: LogIndex, entry: Bytes },
+    /// Has the stores keep so much space for the node's next entries, in place of what they kept before.
+    /// One is in flight at a time. They keep it for [`SET_ASIDE_FOR`].
+    SetAside { bytes: u64 },
     /// Entries of the node's own log below `before` are no longer needed. Not answered.
     Trim { before: LogIndex },
     /// Fences another incarnation, for its log and for all pages, and settles its log's end for
@@ -86,6 +94,10 @@ pub enum StorageEvent {
     /// All entries of the node's own log below `end` are synced on a quorum.
     Durable {
         end: LogIndex,
+    },
+    /// If not, they keep what they kept before, or more.
+    SetAside {
+        is_granted: bool,
     },
     Sealed {
         log: Incarnation,

@@ -113,7 +113,7 @@ pub enum Outcome {
         seats: SmallVec<[(Slice, Boots); 1]>,
         /// Its disk is full, so it passes over routine page writes, and soon over all data.
         is_full: bool,
-        /// The largest write that it has space for, if some would be too large.
+        /// The largest write that it has space for, unless that is beyond any worry.
         room: Option<u64>,
         responses: Vec<(Ticket, Response)>,
     },
@@ -176,6 +176,10 @@ pub enum Request {
     DropTree {
         tree: TreeId,
     },
+    /// For the caller's own log. It is answered by [`Response::Done`] or [`Response::NoSpace`].
+    SetAside {
+        bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +199,7 @@ pub enum Response {
     Page(PageCopy),
     /// The store lacks the version that the write would extend.
     Lacking,
+    NoSpace,
 }
 
 /// Consecutive entries of a log.

@@ -8,6 +8,7 @@
 //! - `replica` adds what the two have in common: fences, cleaning, and for each slice that the
 //!   store holds, boots and catching up.
 //! - [`planner`] decides which stores hold which slices. The control plane's leader runs it.
+//! - [`outlook`] says what the stores can still lose.
 //! - [`Store`] is both replicas behind one interface, for tests and the simulator.
 //! - [`DataPath`] runs each on a thread of its own, with real files, links, and threads that wait
 //!   for the disk.
@@ -18,6 +19,7 @@ mod disk;
 mod error;
 mod groups;
 mod journal;
+pub mod outlook;
 mod peer;
 pub mod planner;
 mod process;

@@ -19,9 +19,11 @@ pub struct LaneStatus {
     /// The slices that it serves, of how many in its map.
     pub serving: Vec<Slice>,
     pub slice_count: usize,
+    /// The slices whose boot it may still pass on to a successor, or inherit from a former holder.
+    pub handing_over: Vec<Slice>,
     /// The dead peers that the others can now boot without, in every slice that it shares with them.
     pub stands_in_for: Vec<StoreId>,
-    /// Its disk is known to be empty, old or damaged, and it has seats to catch up with.
+    /// Its disk is known to be empty, old or damaged, and it has seats to catch up with, or has just handed some over.
     pub has_lost_data: bool,
     /// Log entries or pages.
     pub items: u64,
@@ -94,7 +96,16 @@ pub enum Condition {
 impl LaneStatus {
     /// `slice` may be a half of one that it knows.
     pub fn serves(&self, slice: Slice) -> bool {
-        self.can_write() && self.serving.contains(&(slice % self.slice_count.max(1)))
+        self.has_among(&self.serving, slice)
+    }
+
+    /// A former holder that has yet to hear of the handover still serves.
+    pub fn hands_over(&self, slice: Slice) -> bool {
+        self.serves(slice) || self.has_among(&self.handing_over, slice)
+    }
+
+    fn has_among(&self, slices: &[Slice], slice: Slice) -> bool {
+        self.can_write() && slices.contains(&(slice % self.slice_count.max(1)))
     }
 
     fn can_write(&self) -> bool {

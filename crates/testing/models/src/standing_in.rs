@@ -89,6 +89,7 @@ impl Model for StandingIn {
                 let (own, peer) = (&mut state.disks[store], before.disks[1 - store]);
                 let is_trusted = peer.has_lost_data || !self.has(Safeguard::PeersWord);
                 if peer.stands_in || (is_trusted && own.stands_in) {
+                    own.stands_in |= own.has_lost_data;
                     (own.holds_write, own.has_lost_data) =
                         (own.holds_write || peer.holds_write, false);
                     state.serves[store] = true;

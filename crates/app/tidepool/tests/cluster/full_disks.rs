@@ -59,6 +59,14 @@ impl SmallDisks {
         std::io::copy(&mut std::io::repeat(0), &mut ballast).unwrap_err();
     }
 
+    fn leave_free(&self, bytes: u64) {
+        self.take_space();
+        for path in &self.ballasts {
+            let ballast = File::options().write(true).open(path).unwrap();
+            ballast.set_len(ballast.metadata().unwrap().len() - bytes).unwrap();
+        }
+    }
+
     /// Returns once the client's commits are refused.
     fn fill(&self, client: &mut Client) {
         _ = client.batch_execute("CREATE TABLE IF NOT EXISTS filler (text text)");
@@ -183,11 +191,7 @@ fn a_commit_that_is_larger_than_what_is_left_is_refused_at_once() {
     let disks = SmallDisks::start("--nodes 1 --threads 1");
     let client = &mut disks.cluster.connect(0);
     client.batch_execute("CREATE TABLE notes (note text)").unwrap();
-    disks.take_space();
-    for path in &disks.ballasts {
-        let ballast = File::options().write(true).open(path).unwrap();
-        ballast.set_len(ballast.metadata().unwrap().len() - (3 << 20)).unwrap();
-    }
+    disks.leave_free(3 << 20);
     // An idle node hears from the stores twice a second.
     std::thread::sleep(Duration::from_secs(2));
     let large =
@@ -199,6 +203,47 @@ fn a_commit_that_is_larger_than_what_is_left_is_refused_at_once() {
     disks.free();
     eventually("there is room", || client.batch_execute(large).is_ok());
     assert_eq!(rows(client, "SELECT count(*) FROM notes"), ["20003"]);
+}
+
+#[test]
+fn a_store_that_starts_on_a_full_disk_makes_its_witness_files() {
+    let cluster = start("--nodes 1 --threads 1");
+    cluster.down();
+    let process = cluster.process("store0");
+    let dir = process.dir.as_ref().unwrap();
+    let script = r#"cd "$0" && rm */witness && mount -t tmpfs -o size=64m tmpfs "$0" && cp -a . "$0" &&
+        ! cat /dev/zero > "$0/ballast" && exec "$@""#;
+    let mut store = cluster.command("unshare");
+    store.args(["-rm", "sh", "-c", script]).arg(dir).args(&process.argv);
+    let store = store.stderr(Stdio::null()).spawn().unwrap();
+    let root = PathBuf::from(format!("/proc/{}/root{}", store.id(), dir.display()));
+    let _disks = SmallDisks { cluster, stores: vec![store], ballasts: Vec::new() };
+    eventually("it has both", || {
+        let has = |lane| root.join(lane).join("witness").metadata().is_ok_and(|it| it.len() > 0);
+        root.join("ballast").exists() && has("logs") && has("pages")
+    });
+}
+
+#[test]
+fn commits_that_fit_only_one_by_one_succeed_or_are_refused() {
+    let disks = SmallDisks::start("--nodes 4 --threads 1");
+    let mut clients = Vec::from_iter((0..4).map(|node| disks.cluster.connect(node)));
+    clients[0].batch_execute("CREATE TABLE notes (note text)").unwrap();
+    let large = "INSERT INTO notes SELECT string_agg(md5(n::text), '') \
+                 FROM generate_series(1, 180000) n GROUP BY n % 12";
+    clients.iter_mut().for_each(|it| it.batch_execute(&format!("BEGIN; {large}")).unwrap());
+    disks.leave_free(10 << 20);
+    let probe = &mut disks.cluster.connect(0);
+    eventually("there is room", || probe.batch_execute("CREATE TABLE probe ()").is_ok());
+    // An idle node hears from the stores twice a second.
+    std::thread::sleep(Duration::from_secs(1));
+    let commit = |mut client: Client| std::thread::spawn(move || client.batch_execute("COMMIT"));
+    let commits = Vec::from_iter(clients.into_iter().map(commit));
+    let errors = Vec::from_iter(commits.into_iter().filter_map(|it| it.join().unwrap().err()));
+    assert!(errors.iter().all(|it| it.code().is_some_and(|it| it.code() == "53100")), "{errors:?}");
+    assert!(errors.len() < 4);
+    disks.free();
+    assert_eq!(rows(probe, "SELECT count(*) FROM notes"), [(12 * (4 - errors.len())).to_string()]);
 }
 
 #[test]

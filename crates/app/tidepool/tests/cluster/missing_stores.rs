@@ -32,6 +32,7 @@ fn the_status_names_the_step_for_two_missing_stores_and_its_risk() {
     };
     ["store1", "store2", "store5"].into_iter().for_each(|store| cluster.restart(store));
     await_advice("0,3,4", "some of them share a slice");
+    assert_eq!(status(&cluster)["ready_to_upgrade"].to_string(), "[]");
     cluster.restart("store4");
     await_advice("0,3", "that loses nothing");
     succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "0,3"]));

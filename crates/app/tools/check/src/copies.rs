@@ -95,7 +95,8 @@ impl Copies for Stores<'_> {
                 let read =
                     |(index, &page)| (Ticket(index), Request::ReadPage { page, with_bytes: true });
                 let answer =
-                    timeout(PATIENCE, call(link, number, &map, held.map(read).collect())).await;
+                    timeout(PATIENCE, call((*store, link), number, &map, held.map(read).collect()))
+                        .await;
                 (*store, answer.unwrap_or(Err("does not answer".into())))
             }))
             .await;
@@ -134,54 +135,75 @@ impl Copies for Stores<'_> {
 }
 
 async fn call(
-    link: &mut Link,
+    (store, link): (StoreId, &mut Link),
     number: u64,
     map: &Arc<StoreMap>,
     requests: Vec<(Ticket, Request)>,
 ) -> Result<Answer, String> {
     let call = Call { number, map: MapNews::of(map, map.version), requests, ..Call::default() };
-    let began = Instant::now();
+    // A successor need not have its copy yet.
+    let placements = map.placements(Lane::Page);
+    let settled = map
+        .seats_of(Lane::Page, store)
+        .filter(|&(slice, seat)| placements[slice].former_in(seat).is_none());
+    let (owed, began) = (BTreeSet::from_iter(settled.map(|(slice, _)| slice)), Instant::now());
     loop {
         link.sender.send(&protocol::encode(&call, 0));
         link.receiver.receive().await.map_err(|error| format!("does not answer: {error}"))?;
         let frame = link.receiver.next_frame().expect("a frame has arrived");
         let Reply { outcome, map, .. } =
             protocol::decode(frame).map_err(|error| format!("cannot be understood: {error}"))?;
-        match (map.whole, outcome) {
+        let reason = match (map.whole, outcome) {
             (Some(newer), _) => return Ok(Answer::NewerMap(newer)),
-            (_, Outcome::Served { responses, .. }) => return Ok(Answer::Copies(responses)),
-            (_, Outcome::Fenced) => return Err("refuses to be read".into()),
-            (_, Outcome::Abstained { reason }) if began.elapsed() > LONGEST_ABSTENTION => {
-                return Err(reason);
+            (_, Outcome::Served { seats, responses, .. })
+                if owed.is_subset(&seats.iter().map(|(slice, _)| *slice).collect()) =>
+            {
+                return Ok(Answer::Copies(responses));
             }
-            (_, Outcome::Abstained { .. }) => sleep(LONGEST_ABSTENTION / 40).await,
+            (_, Outcome::Served { .. }) => "has yet to catch up with one of its slices".to_owned(),
+            (_, Outcome::Fenced) => return Err("refuses to be read".into()),
+            (_, Outcome::Abstained { reason }) => reason,
+        };
+        if began.elapsed() > LONGEST_ABSTENTION {
+            return Err(reason);
         }
+        sleep(LONGEST_ABSTENTION / 40).await;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use tidepool_net::{Greeting, Listener, Secret, Service, connect};
+    use tidepool_store_client::map::Placement;
 
     use super::*;
 
     #[tokio::test]
-    async fn a_store_that_abstains_for_a_moment_is_asked_again() {
-        let (secret, map) = (Secret::new(&[b'x'; 64]).unwrap(), Arc::<StoreMap>::default());
+    async fn a_store_that_abstains_or_leaves_out_a_slice_for_a_moment_is_asked_again() {
+        let slices = Lane::ALL.map(|_| vec![Placement::founded_on([StoreId(0)])]);
+        let map = Arc::new(StoreMap { slices, ..StoreMap::default() });
+        let secret = Secret::new(&[b'x'; 64]).unwrap();
         let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
         let (address, greeting) =
             (listener.address().to_string(), Greeting::anonymous(Service::Admin));
         let (link, store) = tokio::join!(connect(&address, &secret, greeting), listener.accept());
-        let (seats, responses) = Default::default();
+        let served = |seats: &[_], responses| Outcome::Served {
+            slice_count: 1,
+            seats: seats.into(),
+            is_full: false,
+            room: None,
+            responses,
+        };
         for outcome in [
             Outcome::Abstained { reason: "is serving".into() },
-            Outcome::Served { slice_count: 1, seats, is_full: false, room: None, responses },
+            served(&[], Vec::new()),
+            served(&[(0, [2; 3])], vec![(Ticket(0), Response::Page(PageCopy::Absent))]),
         ] {
             let (number, oldest_owed, progress) = Default::default();
             let reply = Reply { number, oldest_owed, map: MapNews::of(&map, 0), progress, outcome };
             store.sender.send(&protocol::encode(&reply, 0));
         }
-        let answer = call(&mut link.unwrap(), 0, &map, Vec::new()).await;
-        assert!(matches!(answer, Ok(Answer::Copies(_))));
+        let answer = call((StoreId(0), &mut link.unwrap()), 0, &map, Vec::new()).await;
+        assert!(matches!(answer, Ok(Answer::Copies(copies)) if copies.len() == 1));
     }
 }

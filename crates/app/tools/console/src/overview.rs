@@ -251,7 +251,8 @@ impl Overview {
             time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             cluster: after.cluster.map(|cluster| cluster.to_string()),
             format: after.format.map(|format| format.0),
-            ready_to_upgrade: (after.newest_formats())
+            // Until there is a leader, a store that has restarted knows only the format of its last snapshot.
+            ready_to_upgrade: (after.newest_formats().filter(|_| after.leader.is_some()))
                 .filter_map(|(name, known)| (known? > after.format?).then_some(name))
                 .collect(),
             epoch: after.view.epoch.0,

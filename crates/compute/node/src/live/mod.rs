@@ -252,6 +252,10 @@ impl LiveShard {
         shard.advance(now);
         match event {
             StorageEvent::Durable { end } => self.handle_durable(end),
+            StorageEvent::SetAside { is_granted } => {
+                shard.log.space.handle_answer(is_granted);
+                transactions.unpark(shard);
+            }
             StorageEvent::Sealed { log } => {
                 recovery.replay.handle_sealed(log);
                 recovery.take_next_steps(shard, transactions);
@@ -318,9 +322,9 @@ impl LiveShard {
         self.services.cache.note_space(stores_have_space);
     }
 
-    /// A larger commit is refused as on full disks, since the stores would pass over its entry.
+    /// A commit that is not far smaller first has its space set aside.
     pub fn note_room(&mut self, bytes: usize) {
-        self.services.log.room = Some(bytes);
+        self.services.log.space.room = Some(bytes as u64);
     }
 
     /// Whether the stores have passed over an entry of its log for as long as anyone waits.
@@ -407,6 +411,7 @@ impl LiveShard {
             || outbox.messages.mailbox().has_mail()
             || stamps.has_unsent() && standing.is_open()
             || log.can_append()
+            || log.space.wants_to_ask()
             || self.recovery.replay.can_continue()
             || cache.has_backlog()
             || !outbox.storage.is_empty()
@@ -442,6 +447,9 @@ impl LiveShard {
         self.settle();
         let Services { outbox, log, .. } = &mut self.services;
         outbox.storage.extend(log.take_append(now));
+        let is_unlogged =
+            |number| self.transactions.get(number).is_some_and(|it| it.has_unlogged_commit());
+        outbox.storage.extend(log.space.take_command(now, is_unlogged));
         outbox.messages.flush(now);
     }
 

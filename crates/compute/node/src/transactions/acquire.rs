@@ -265,6 +265,10 @@ impl Acquisition {
         matches!(&self.purpose, Purpose::Commit(commit) if !commit.is_tentative)
     }
 
+    pub fn is_for_commit(&self) -> bool {
+        matches!(self.purpose, Purpose::Commit(_))
+    }
+
     pub fn refuse(&mut self) {
         self.stop.get_or_insert(Ok(Reply::Refused));
     }

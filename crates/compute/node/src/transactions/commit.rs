@@ -13,8 +13,8 @@ use tidepool_base::{
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_protocol::{
-    Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Redefinition, Reply, RowKey,
-    WaitPolicy, Write,
+    Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Redefinition, Reply, Request,
+    RowKey, WaitPolicy, Write,
 };
 
 use crate::fresh_rows::FreshRow;
@@ -162,15 +162,27 @@ impl Transaction {
         if bytes > MAX_RECORD_BYTES && !commit.is_history && self.redeemed().is_none() {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
-        } else if (shard.log.stores_are_full || shard.log.room.is_some_and(|room| bytes > room))
-            && !commit.writes.is_empty()
-            && !self.frees_space(&commit)
-            && !is_backup_note
+        }
+        let may_spend_reserve = commit.writes.is_empty()
+            || self.frees_space(&commit)
+            || is_backup_note
             // Its locks may be what keeps a table from being dropped.
-            && (self.redeemed().is_none() || crate::wal::is_bulk(beside_record))
-        {
-            self.turn_down(shard, &commit);
-            return self.reply(shard, Err(EngineError::DiskFull));
+            || (self.redeemed().is_some() && !crate::wal::is_bulk(beside_record));
+        let has_space = match shard.log.stores_are_full {
+            _ if may_spend_reserve => Some(true),
+            true => Some(false),
+            false => shard.log.space.book(self.id.number, bytes as u64),
+        };
+        match has_space {
+            Some(true) => {}
+            Some(false) => {
+                self.turn_down(shard, &commit);
+                return self.reply(shard, Err(EngineError::DiskFull));
+            }
+            None => {
+                commit.two_phase = self.two_phase.take();
+                return self.work = Work::Parked(Request::Commit(commit));
+            }
         }
 
         // A bulk record would hold up the sequencer, and a check of reads needs its timestamp first.
@@ -207,6 +219,15 @@ impl Transaction {
             self.want_early(shard);
         }
         self.acquire(shard, Purpose::Commit(commit), items, WaitPolicy::Wait);
+    }
+
+    pub fn has_unlogged_commit(&self) -> bool {
+        match &self.work {
+            Work::Parked(request) => matches!(request, Request::Commit(_)),
+            Work::Acquiring(it) | Work::Suspended(it) => it.is_for_commit(),
+            Work::Committing(it) => it.stage <= Stage::Logging,
+            _ => false,
+        }
     }
 
     /// Replaces whole rows by their edits, which are a fraction of their size in logs, frames and deltas.

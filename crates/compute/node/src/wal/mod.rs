@@ -9,6 +9,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod retention;
+mod space;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -115,8 +116,7 @@ pub struct Log {
     pub appended_bytes: u64,
     /// While they are, only changes to the schema commit, so that tables can be dropped.
     pub stores_are_full: bool,
-    /// The largest entry that they have space for, once that is known.
-    pub room: Option<usize>,
+    pub space: space::Space,
 }
 
 impl Log {

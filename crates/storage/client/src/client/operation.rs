@@ -9,6 +9,7 @@ use super::log_reading::LogReading;
 use super::page_reading::PageReading;
 use super::page_writing::PageWriting;
 use super::sealing::Sealing;
+use super::space::SettingAside;
 use crate::protocol::{Request, Response};
 use crate::{COPIES, Seat};
 
@@ -19,6 +20,8 @@ pub(super) struct Context {
     pub slack: std::time::Duration,
     pub seats: Range<Seat>,
     pub quorum: usize,
+    /// Those that are not [away](super::space).
+    pub present: Seats,
     pub responsive: Seats,
     pub prompt: Seats,
 }
@@ -83,6 +86,7 @@ pub(super) enum Operation {
     ReadLog(LogReading),
     Seal(Box<Sealing>),
     Notify(Box<Notice>),
+    SetAside(SettingAside),
 }
 
 impl Operation {
@@ -93,6 +97,7 @@ impl Operation {
             Operation::ReadPage(reading) => reading.request(seat),
             Operation::ReadLog(reading) => reading.request(seat),
             Operation::Seal(sealing) => sealing.request(seat),
+            Operation::SetAside(setting) => setting.request(seat),
             Operation::Notify(notice) => (!notice.done.has(seat)).then(|| notice.request.clone()),
         }
     }
@@ -103,6 +108,7 @@ impl Operation {
             Operation::ReadPage(reading) => reading.handle(context, seat, response),
             Operation::ReadLog(reading) => reading.handle(context, seat, response),
             Operation::Seal(sealing) => sealing.handle(context, seat, response),
+            Operation::SetAside(setting) => setting.handle(context, seat, response),
             Operation::Notify(notice) => notice.handle(context, seat, response),
         }
     }
@@ -113,6 +119,7 @@ impl Operation {
             Operation::ReadPage(reading) => reading.tick(context),
             Operation::ReadLog(reading) => reading.tick(context),
             Operation::Seal(sealing) => sealing.tick(context),
+            Operation::SetAside(setting) => setting.decide(context),
             Operation::Notify(_) => Step::Wait,
         }
     }
@@ -122,7 +129,7 @@ impl Operation {
         match self {
             Operation::WritePage(writing) => writing.void(seat),
             Operation::ReadPage(reading) => reading.void(seat),
-            Operation::ReadLog(_) => {}
+            Operation::ReadLog(_) | Operation::SetAside(_) => {}
             Operation::Seal(sealing) => sealing.void(seat),
             Operation::Notify(notice) => notice.done.set(seat, false),
         }

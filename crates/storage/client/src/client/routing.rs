@@ -10,6 +10,7 @@ use super::operation::{Conclusion, Notice, Operation};
 use super::page_reading::PageReading;
 use super::page_writing::PageWriting;
 use super::sealing::Sealing;
+use super::space::SettingAside;
 use super::{OWN_LOG, QuorumClient};
 use crate::map::Lot;
 use crate::protocol::{Piece, Request};
@@ -33,6 +34,10 @@ impl QuorumClient {
             StorageCommand::Append { index, entry } => {
                 let request = self.own_log.append(index, entry);
                 self.send_to_own_log(request);
+            }
+            StorageCommand::SetAside { bytes } => {
+                let setting = Operation::SetAside(SettingAside::new(bytes));
+                self.start(Lane::Log, Lot::of_log(self.me), setting);
             }
             StorageCommand::Trim { before } => {
                 if let Some(request) = self.own_log.trim(before) {

@@ -168,15 +168,16 @@ impl QuorumClient {
     pub(super) fn context(&self, now: Moment, lane: Lane, slice: Slice) -> Context {
         let (placement, idle) =
             (&self.map().placements(lane)[slice], self.slices[lane as usize][slice].idle);
-        let (mut responsive, mut prompt) = (Seats::default(), Seats::default());
+        let [mut present, mut responsive, mut prompt] = [Seats::default(); 3];
         let slack = if lane == Lane::Page { 3 * self.spacing() } else { Duration::ZERO };
         let earlier = Moment::ZERO + (now - Moment::ZERO).saturating_sub(slack);
         for (seat, channel) in self.channels_of(lane, slice).enumerate() {
+            present.set(seat, !idle.has(seat) && !channel.is_away);
             responsive.set(seat, !idle.has(seat) && channel.is_responsive(earlier));
             prompt.set(seat, !idle.has(seat) && channel.is_prompt(earlier));
         }
         let (seats, quorum) = (0..placement.seats.len(), placement.quorum());
-        Context { now, slack, seats, quorum, responsive, prompt }
+        Context { now, slack, seats, quorum, present, responsive, prompt }
     }
 
     pub(super) fn own_slice(&self) -> Slice {

@@ -3,13 +3,48 @@
 //! A write needs two stores, so a store that is away has no space to offer. With one of those, one
 //! full disk is enough to refuse commits, which keeps that disk's reserve for a DROP.
 
-use tidepool_base::storage::Urgency;
+use tidepool_base::storage::{StorageEvent, Urgency};
 use tidepool_base::{Moment, planted};
 
-use super::operation::{Operation, Seats};
+use super::operation::{Conclusion, Context, Operation, Seats, Step};
 use super::{QuorumClient, Task};
-use crate::protocol::{self, Request, Ticket};
-use crate::{COPIES, Lane, Slice, StoreId};
+use crate::protocol::{self, Request, Response, Ticket};
+use crate::{COPIES, Lane, Seat, Slice, StoreId};
+
+pub(super) struct SettingAside {
+    bytes: u64,
+    answered: Seats,
+    granted: Seats,
+}
+
+impl SettingAside {
+    pub fn new(bytes: u64) -> SettingAside {
+        SettingAside { bytes, answered: Seats::default(), granted: Seats::default() }
+    }
+
+    pub fn request(&self, seat: Seat) -> Option<Request> {
+        (!self.answered.has(seat)).then_some(Request::SetAside { bytes: self.bytes })
+    }
+
+    pub fn handle(&mut self, context: &Context, seat: Seat, response: Response) -> Step {
+        self.answered.set(seat, true);
+        self.granted.set(seat, response == Response::Done);
+        self.decide(context)
+    }
+
+    pub fn decide(&self, context: &Context) -> Step {
+        let may_grant = |seat| {
+            self.granted.has(seat) || (!self.answered.has(seat) && context.present.has(seat))
+        };
+        let is_granted = self.granted.count() >= context.quorum;
+        let is_refused = self.answered != self.granted
+            && context.seats_where(may_grant).count() < context.quorum;
+        match is_granted || is_refused {
+            true => Step::Finish(Conclusion::Event(StorageEvent::SetAside { is_granted })),
+            false => Step::Wait,
+        }
+    }
+}
 
 impl QuorumClient {
     /// Whether some slice can take no more data, because of full disks.

@@ -105,6 +105,7 @@ pub(crate) struct Journal {
     /// What was left besides, at the last top-up.
     free_bytes: u64,
     refusal: Option<Refusal>,
+    set_aside: BTreeMap<tidepool_base::Incarnation, space::SetAside>,
     batch: Batch,
     is_note_owed: bool,
     sealed: Option<Sealed>,
@@ -157,6 +158,7 @@ impl Journal {
             is_short: false,
             free_bytes: 0,
             refusal: None,
+            set_aside: BTreeMap::new(),
             batch: Batch::new(head),
             is_note_owed: false,
             sealed: None,

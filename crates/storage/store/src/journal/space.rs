@@ -2,13 +2,14 @@
 //!
 //! Cleaning needs space before it gives any. So some is held back from the start, and is handed
 //! out a batch at a time once the disk is full. The journal is *short* until it has all of it
-//! again.
+//! again. Space that is *set aside* for a node's next entries is kept in the reserve too, on top of its own.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::planted;
+use tidepool_base::storage::SET_ASIDE_FOR;
+use tidepool_base::{Incarnation, Moment, planted};
 
 use super::{Journal, Segment, failed};
 use crate::{FileId, StoreError};
@@ -22,6 +23,11 @@ const REFUSAL_TOP_UPS: u32 = 15;
 pub(super) struct Refusal {
     needed_bytes: u64,
     top_ups_left: u32,
+}
+
+pub(super) struct SetAside {
+    bytes: u64,
+    since: Moment,
 }
 
 impl Segment {
@@ -84,11 +90,45 @@ impl Journal {
         self.is_short && self.reserve_bytes < self.wanted_reserve() / 2
     }
 
-    /// Whether this much more could be written from the reserve alone, with some left to record what
+    /// Keeps `bytes` for `node` in place of what it had, if there is room. If not, it keeps what it had.
+    pub fn set_aside(&mut self, now: Moment, node: Incarnation, bytes: u64) -> bool {
+        let had = self.set_aside.get(&node).map_or(0, |it| it.bytes);
+        let is_granted = bytes <= had || self.enlarge_reserve_by(bytes - had);
+        self.set_aside
+            .insert(node, SetAside { bytes: if is_granted { bytes } else { had }, since: now });
+        is_granted
+    }
+
+    fn enlarge_reserve_by(&mut self, bytes: u64) -> bool {
+        self.free_bytes = self.disk.free_bytes();
+        if self.is_short || bytes > self.room() {
+            return false;
+        }
+        let needed = self.committed_reserve() + self.all_set_aside() + bytes;
+        let wanted = needed + self.wanted_reserve() / 2;
+        if self.reserve_bytes < wanted {
+            self.reserve_bytes = self.disk.reserve(wanted);
+        }
+        self.reserve_bytes >= needed
+    }
+
+    fn all_set_aside(&self) -> u64 {
+        let all = self.set_aside.values().filter(|_| !planted!(space_promised_twice));
+        all.map(|it| it.bytes).sum()
+    }
+
+    /// Whether a copy from a peer would leave what is set aside.
+    pub fn has_room_to_copy(&self, bytes: usize) -> bool {
+        !self.is_short && (self.all_set_aside() == 0 || bytes as u64 <= self.disk.free_bytes())
+    }
+
+    /// Whether this much more could be written for `node` from the reserve alone, with some left to record what
     /// frees space. The reserve grows for that if it can. A batch that found no space at all would
     /// stop the replica's reads too.
-    pub fn make_room(&mut self, bytes: usize) -> bool {
-        let needed = self.committed_reserve() + bytes as u64;
+    pub fn make_room(&mut self, node: Incarnation, bytes: usize) -> bool {
+        let (bytes, own) = (bytes as u64, self.set_aside.get(&node).map_or(0, |it| it.bytes));
+        let of_others = if bytes <= own { 0 } else { self.all_set_aside() - own };
+        let needed = self.committed_reserve() + bytes + of_others;
         if self.reserve_bytes < needed && !self.is_short {
             self.reserve_bytes =
                 self.disk.reserve(needed.next_multiple_of(self.segment_bytes() / 16));
@@ -96,6 +136,8 @@ impl Journal {
         }
         if self.reserve_bytes < needed && !planted!(refused_write_forgotten) {
             self.refusal = Some(Refusal { needed_bytes: needed, top_ups_left: REFUSAL_TOP_UPS });
+        } else if let Some(kept) = self.set_aside.get_mut(&node) {
+            kept.bytes = own.saturating_sub(bytes);
         }
         self.reserve_bytes >= needed
     }
@@ -104,8 +146,10 @@ impl Journal {
     /// it is so small that the next will find the journal short.
     pub fn room(&self) -> u64 {
         let kept = self.committed_reserve() + self.segment_bytes() / 16;
-        let room = self.free_bytes.saturating_add(self.reserve_bytes / 2).saturating_sub(kept);
-        room.max(self.reserve_bytes / 4)
+        let reserve = self.reserve_bytes.saturating_sub(self.all_set_aside());
+        // It may still be enlarged for an earlier write.
+        let usable = reserve - reserve.min(self.wanted_reserve()) / 2;
+        self.free_bytes.saturating_add(usable).saturating_sub(kept).max(reserve / 4)
     }
 
     /// Whether a boot may copy this much. It must leave something for the recovery and the DROP
@@ -115,13 +159,22 @@ impl Journal {
         bytes == 0 || !self.is_desperate() || self.reserve_bytes >= needed
     }
 
+    pub fn forget_lapsed_set_asides(&mut self, now: Moment) {
+        self.set_aside.retain(|_, it| now - it.since < SET_ASIDE_FOR);
+    }
+
     pub fn top_up_reserve(&mut self) {
         self.refusal = self.refusal.and_then(|refusal| {
             Some(Refusal { top_ups_left: refusal.top_ups_left.checked_sub(1)?, ..refusal })
         });
         let wanted = self.wanted_reserve().max(self.refusal.map_or(0, |it| it.needed_bytes));
-        if !(wanted..=2 * wanted.max(self.committed_reserve())).contains(&self.reserve_bytes) {
-            self.reserve_bytes = self.disk.reserve(wanted);
+        // What is set aside may lean on half of the reserve, as any write may.
+        let least = match self.all_set_aside() {
+            0 => wanted,
+            bytes => wanted.max(self.committed_reserve() + bytes + self.wanted_reserve() / 2),
+        };
+        if !(least..=2 * least.max(self.committed_reserve())).contains(&self.reserve_bytes) {
+            self.reserve_bytes = self.disk.reserve(least);
         }
         self.free_bytes = self.disk.free_bytes();
         // Nodes refuse large commits by `room`, so no write may ever come to find the disk full.

@@ -268,7 +268,7 @@ impl<'a> Draft<'a> {
             if let Some(seat) = stranger
                 && let Some(successor) = in_turn.find(|it| placement.seat_of(*it).is_none())
                 && self.is_at_rest(slice)
-                && self.can_take(slice, successor, Cause::Balance)
+                && self.can_take((slice, seat), successor, Cause::Balance)
             {
                 self.set(slice, Some(Handover::Copying { seat, successor, cause: Cause::Balance }));
             }
@@ -291,7 +291,7 @@ impl<'a> Draft<'a> {
 
     fn best_successor(&self, slice: Slice, seat: Seat, cause: Cause) -> Option<StoreId> {
         let members = self.map.members().map(|(store, _)| store);
-        let able = members.filter(|store| self.can_take(slice, *store, cause));
+        let able = members.filter(|store| self.can_take((slice, seat), *store, cause));
         able.min_by_key(|store| self.burden(slice, seat, *store))
     }
 
@@ -301,8 +301,12 @@ impl<'a> Draft<'a> {
         (crowding, self.seats[usize::from(store.0)])
     }
 
-    fn can_take(&self, slice: Slice, store: StoreId, cause: Cause) -> bool {
-        let percent_free = if matches!(cause, Cause::Silence | Cause::Removal) { 15 } else { 30 };
+    fn can_take(&self, (slice, seat): (Slice, Seat), store: StoreId, cause: Cause) -> bool {
+        let crowding = |store| self.burden(slice, seat, store).0;
+        let is_for_safety = matches!(cause, Cause::Silence | Cause::Removal)
+            || (crowding(store) < crowding(self.slices[slice].seats[seat].store)
+                && !planted!(copies_stay_in_one_zone));
+        let percent_free = if is_for_safety { 15 } else { 30 };
         let bytes =
             || self.incoming_bytes[usize::from(store.0)].saturating_add(self.size_of(slice));
         self.slices[slice].role_of(store).is_none()

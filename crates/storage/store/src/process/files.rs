@@ -46,6 +46,8 @@ const UNLINK_PAUSE: Duration = Duration::from_millis(10);
 const SCARCE_BYTES: u64 = 128 << 20;
 /// Spares are given back when no segment has been needed or removed for this long.
 const IDLE: Duration = Duration::from_secs(10);
+/// What a file of a few bytes may take of a disk.
+const SMALL_FILE_BYTES: u64 = 32 << 10;
 /// How long the reads of a file must fail before its bytes count as gone.
 const READ_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -113,8 +115,12 @@ impl Files {
             most_open: most_open.max(2),
         };
         let (descriptors, janitor) = (RwLock::new(descriptors), Some((chores, thread)));
+        let draw_on_reserve = || {
+            let reserve = File::options().write(true).open(directory.join(RESERVE))?;
+            reserve.set_len(reserve.metadata()?.len().saturating_sub(SMALL_FILE_BYTES))
+        };
         let (requested, read_errors) =
-            (AtomicU32::new(0), ReadErrors::new(&directory, READ_PATIENCE));
+            (AtomicU32::new(0), ReadErrors::new(&directory, READ_PATIENCE, draw_on_reserve));
         Ok(Files {
             directory,
             segment_bytes,

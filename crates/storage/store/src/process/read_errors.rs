@@ -34,11 +34,22 @@ pub(super) struct ReadErrors {
 }
 
 impl ReadErrors {
-    pub fn new(directory: &Path, patience: Duration) -> ReadErrors {
+    /// It calls `make_room` if the disk has none for the witness.
+    pub fn new(
+        directory: &Path,
+        patience: Duration,
+        make_room: impl FnOnce() -> io::Result<()>,
+    ) -> ReadErrors {
         let witness = directory.join(WITNESS);
+        let write = || {
+            let mut file =
+                File::options().write(true).create(true).truncate(false).open(&witness)?;
+            file.write_all(&[1; WITNESS_BYTES]).and(file.sync_data())
+        };
         // Without it no error passes for damage, which loses nothing.
-        _ = (File::options().write(true).create(true).truncate(false).open(&witness))
-            .and_then(|mut file| file.write_all(&[1; WITNESS_BYTES]).and(file.sync_data()));
+        if write().is_err() {
+            _ = make_room().and_then(|()| write());
+        }
         ReadErrors { witness, patience, failing_since: Mutex::default() }
     }
 
@@ -109,14 +120,14 @@ mod tests {
     #[test]
     fn an_error_that_passes_is_no_damage() {
         let directory = tempfile::tempdir().unwrap();
-        let errors = ReadErrors::new(directory.path(), 100 * PATIENCE);
+        let errors = ReadErrors::new(directory.path(), 100 * PATIENCE, || Ok(()));
         errors.outlast(FileId(1), failing(5)).unwrap();
     }
 
     #[test]
     fn a_bad_place_is_damage_and_is_waited_for_once() {
         let directory = tempfile::tempdir().unwrap();
-        let errors = ReadErrors::new(directory.path(), PATIENCE);
+        let errors = ReadErrors::new(directory.path(), PATIENCE, || Ok(()));
         assert_eq!(errno_of(errors.outlast(FileId(1), failing(usize::MAX))), Some(Errno::IO));
         assert_eq!(errno_of(errors.outlast(FileId(1), failing(2))), Some(Errno::IO));
     }
@@ -124,7 +135,7 @@ mod tests {
     #[test]
     fn a_disk_that_stays_away_is_no_damage() {
         let directory = tempfile::tempdir().unwrap();
-        let errors = ReadErrors::new(directory.path(), PATIENCE);
+        let errors = ReadErrors::new(directory.path(), PATIENCE, || Ok(()));
         std::fs::remove_file(&errors.witness).unwrap();
         assert_eq!(errno_of(errors.outlast(FileId(1), failing(usize::MAX))), None);
     }

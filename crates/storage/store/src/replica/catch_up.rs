@@ -82,6 +82,8 @@ pub(super) struct CatchUp {
     pub waiver: Waiver,
     /// The written-off seat that this catch-up does without.
     pub spared: Option<Seat>,
+    /// It copies as the slice's one bad disk, so its sources' words are good.
+    is_recovering: bool,
     /// What the sweep that is under way will earn, if its source stays whole.
     pub would_stand_in_for: Option<Seat>,
     pub last_swept: Option<StoreId>,
@@ -357,6 +359,8 @@ impl Share {
             true => Purpose::Recover,
             false => Purpose::Resume,
         };
+        self.catch_up.is_recovering =
+            replica.doubts.has_lost_data && matches!(purpose, Purpose::Recover);
         let CatchUp { stage, sweep, questions, last_start, .. } = &mut self.catch_up;
         if self.role == Role::Holder {
             *stage = Stage::Copying.max(*stage);
@@ -414,6 +418,10 @@ impl Share {
         }
         self.standing.sound_boots[self.seat] = self.standing.boots[self.seat];
         (self.standing.generation, self.succession.heir) = (Some(self.tenure().generation), None);
+        // The peer may still be booting, and can no longer take its own word.
+        if self.catch_up.is_recovering && !planted!(recovered_store_vouches_for_nothing) {
+            self.standing.stands_in_for = self.catch_up.spared;
+        }
         self.note_cover();
         replica.save_standing();
         replica.counts.begin();

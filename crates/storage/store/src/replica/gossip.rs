@@ -34,7 +34,11 @@ impl Replica {
         match body {
             Body::Count => {}
             Body::Heartbeat(report) => {
-                report.words.iter().for_each(|word| self.hear_word(peer, word, |_, _| {}));
+                for word in &report.words {
+                    self.hear_word(peer, word, |share, it| {
+                        share.reconsider(it, (peer, doubts), &word.standing)
+                    });
+                }
                 self.attendance.of(self.now, peer).report = Some((self.now, report));
                 // It has this store for a witness, or for a partner by another map.
                 if !self.circle().contains(&peer) {

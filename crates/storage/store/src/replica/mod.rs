@@ -27,10 +27,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidepool_base::storage::Urgency;
+use tidepool_base::storage::{AMPLE_ROOM_FACTOR, Urgency};
 use tidepool_base::{Incarnation, Moment, StoreId, planted};
 use tidepool_store_client::map::{Role, StoreState};
-use tidepool_store_client::protocol::{self, Call, MAX_ENTRY_BYTES, Outcome, Reply, Request};
+use tidepool_store_client::protocol::{
+    self, Call, MAX_ENTRY_BYTES, Outcome, Reply, Request, Response,
+};
 use tidepool_store_client::{Lane, RangeSet, Slice, StoreMap};
 
 use self::attendance::Attendance;
@@ -50,6 +52,8 @@ use crate::{Condition, Config, Disk, LaneStatus, PageCounts, StoreError, groups}
 
 /// A reply takes no more pages or entries once it holds this much.
 const REPLY_BYTES: usize = 8 << 20;
+/// With this much, no commit has space set aside.
+const AMPLE_ROOM: u64 = AMPLE_ROOM_FACTOR * MAX_ENTRY_BYTES as u64;
 
 /// Who a frame is from or for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -262,8 +266,9 @@ impl Replica {
             cluster: self.map.cluster,
             serving: self.serving().map(|share| share.slice).collect(),
             slice_count: self.shares.len(),
+            handing_over: self.shares().filter(|it| it.hands_over()).map(|it| it.slice).collect(),
             stands_in_for: self.stood_in_for(),
-            has_lost_data: self.doubts.has_lost_data && self.holders().next().is_some(),
+            has_lost_data: self.shares().any(|share| share.has_lost_data(self.doubts)),
             items,
             lost_items,
             file_bytes: self.journal.file_bytes(),
@@ -413,12 +418,18 @@ impl Replica {
                 self.pace.last_write = Some(self.now);
             }
             let least_stage = if is_write { Stage::Copying } else { Stage::Serving };
-            if self.stage_for(node, &request) >= least_stage && self.can_afford(&request) {
+            if self.stage_for(node, &request) >= least_stage && self.can_afford(node, &request) {
                 request.fences().inspect(|logs| self.learn_fences(logs));
                 let has_room = reply_bytes < REPLY_BYTES;
-                if let Some(response) =
-                    self.contents.serve(&mut self.journal, node, request, has_room)
-                {
+                let response = match request {
+                    Request::SetAside { bytes } => {
+                        let is_granted =
+                            bytes < AMPLE_ROOM && self.journal.set_aside(self.now, node, bytes);
+                        Some(if is_granted { Response::Done } else { Response::NoSpace })
+                    }
+                    _ => self.contents.serve(&mut self.journal, node, request, has_room),
+                };
+                if let Some(response) = response {
                     reply_bytes += response.payload_bytes();
                     responses.push((ticket, response));
                 }
@@ -431,7 +442,7 @@ impl Replica {
             slice_count: self.shares.len(),
             seats: self.serving().map(|share| (share.slice, share.standing.boots)).collect(),
             is_full: self.journal.is_short(),
-            room: Some(self.journal.room()).filter(|it| *it < MAX_ENTRY_BYTES as u64),
+            room: Some(self.journal.room()).filter(|it| *it < AMPLE_ROOM),
             responses,
         }
     }
@@ -445,7 +456,9 @@ impl Replica {
     fn stage_for(&self, node: Incarnation, request: &Request) -> Stage {
         let slice = match *request {
             _ if self.shares.len() == 1 => 0,
-            Request::Append { .. } | Request::Trim { .. } => self.map.slice_of_log(node),
+            Request::Append { .. } | Request::Trim { .. } | Request::SetAside { .. } => {
+                self.map.slice_of_log(node)
+            }
             Request::Promise { log, .. }
             | Request::Copy { log, .. }
             | Request::Accept { log, .. }
@@ -463,7 +476,7 @@ impl Replica {
     }
 
     /// Whether there is space for the request, or it is worth what it would take of the reserve.
-    fn can_afford(&mut self, request: &Request) -> bool {
+    fn can_afford(&mut self, node: Incarnation, request: &Request) -> bool {
         let is_worth_it = match request {
             // Nodes that hear of a full disk append little but the `DROP` that is the way out.
             Request::Append { .. } => true,
@@ -481,7 +494,7 @@ impl Replica {
             },
             _ => return true,
         };
-        is_worth_it && self.journal.make_room(request.size_bytes())
+        is_worth_it && self.journal.make_room(node, request.size_bytes())
     }
 
     fn learn_fences(&mut self, fenced: &RangeSet) {

@@ -239,7 +239,7 @@ impl Share {
         let journal = &replica.journal;
         answer.payload_bytes().is_none_or(|bytes| match self.role {
             Role::Successor => !journal.space().is_scarce(),
-            _ if !journal.is_short() => true,
+            _ if journal.has_room_to_copy(bytes) => true,
             _ => self.catch_up.stage < Stage::Serving && journal.has_room_to_boot(bytes),
         })
     }

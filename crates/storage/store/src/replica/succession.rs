@@ -21,6 +21,7 @@ use super::Replica;
 use super::catch_up::{Stage, Step};
 use super::share::Share;
 use crate::peer::Word;
+use crate::record::Doubts;
 
 /// Slices are copied a few at a time, so that some are safe early.
 const MAX_COPIES_AHEAD: usize = 2;
@@ -64,6 +65,15 @@ impl Share {
     /// Whether it has the seat, and has yet to catch up with the former holder.
     pub fn is_succeeding(&self) -> bool {
         self.predecessor().is_some()
+    }
+
+    /// Whether, as far as it is concerned, the seat's boot can be inherited.
+    pub fn hands_over(&self) -> bool {
+        match self.role {
+            Role::Former => self.catch_up.stage == Stage::Serving,
+            Role::Holder if self.catch_up.stage == Stage::Syncing => true,
+            Role::Holder | Role::Successor => self.succession.heir.is_some(),
+        }
     }
 
     pub fn predecessor(&self) -> Option<StoreId> {
@@ -184,6 +194,18 @@ impl Share {
     pub fn is_bereft_with_former(&self, word: &Word) -> bool {
         let generation = self.placement.former_in(self.seat).map(|former| former.generation);
         self.catch_up.sources.has_lost_data && word.standing.generation != generation
+    }
+
+    /// Whether it is known to lack something that its seat may have acknowledged.
+    pub fn has_lost_data(&self, doubts: Doubts) -> bool {
+        let generation = self.placement.former_in(self.seat).map(|former| former.generation);
+        match self.role {
+            Role::Holder => doubts.has_lost_data,
+            Role::Former => {
+                self.standing.generation != generation && !planted!(former_holder_hides_its_loss)
+            }
+            Role::Successor => false,
+        }
     }
 
     /// Standing in ends when the seat boots again, but a former holder never will.

@@ -96,6 +96,7 @@ impl Upkeep {
             return;
         }
         self.next_survey = now + SURVEY_INTERVAL;
+        journal.forget_lapsed_set_asides(now);
         journal.top_up_reserve();
         let has_finished = self.plan_inventory(config, journal);
         if contents.is_counted() {

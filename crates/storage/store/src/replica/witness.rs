@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidepool_base::{StoreId, planted};
-use tidepool_store_client::{COPIES, Seat};
 use tidepool_store_client::map::{FEW_STORES, Placement};
 use tidepool_store_client::protocol::{Progress, is_written_off};
+use tidepool_store_client::{COPIES, Seat};
 
 use super::Replica;
 use super::share::Share;

@@ -11,12 +11,12 @@
 //! A returns by an ordinary boot, whose announcement to both ends this. So a wrong guess about A's
 //! death costs A a catch-up, and nothing more.
 
-use tidepool_base::StoreId;
+use tidepool_base::{StoreId, planted};
 use tidepool_store_client::Seat;
 use tidepool_store_client::protocol::is_written_off;
 
 use super::Replica;
-use super::catch_up::Stage;
+use super::catch_up::{CatchUp, Stage, Step};
 use super::share::Share;
 use crate::record::{Doubts, ShareStanding};
 
@@ -78,6 +78,25 @@ impl Share {
             tracing::info!(lane = %replica.lane, slice, %store, "holds all that a dead store acknowledged");
             self.note_cover();
             replica.save_standing();
+        }
+    }
+
+    /// A peer may find out that it has lost data only after it has answered. It is then asked again.
+    pub fn reconsider(
+        &mut self,
+        replica: &Replica,
+        peer: (StoreId, Doubts),
+        theirs: &ShareStanding,
+    ) {
+        let CatchUp { plan, spared, .. } = &self.catch_up;
+        if spared.is_none()
+            && matches!(plan.front(), Some(Step::Introduce(_)))
+            && !plan.contains(&Step::Introduce(peer.0))
+            && self.dispensable_beside(replica, peer, theirs).is_some()
+            && !planted!(peer_asked_only_once)
+        {
+            self.catch_up.abandon_step();
+            self.catch_up.plan.push_front(Step::Introduce(peer.0));
         }
     }
 

@@ -2,8 +2,9 @@
 
 use tidepool_base::switches::Planted;
 use tidepool_store::Party;
+use tidepool_store::outlook::{Risk, risk_without};
 
-use crate::cluster::{A, B, C, Cluster, append, image};
+use crate::cluster::{A, B, C, Cluster, append, image, store_id};
 use crate::handovers::{D, expect_all, hand_over, save_on_a_and_b, try_to_read, with_a_successor};
 use crate::witnesses::{WITNESSES, is_noticed, lose_two_disks};
 
@@ -99,4 +100,22 @@ fn a_store_that_was_given_up_and_is_back_is_copied_from() {
     cluster.await_ready();
     cluster.crash(C);
     assert_eq!(try_to_read(&mut cluster).as_deref(), Some("saved"));
+}
+
+#[test]
+fn a_former_holder_with_an_empty_disk_is_named_as_a_risk() {
+    let risk = || {
+        let mut cluster = with_a_successor();
+        save_on_a_and_b(&mut cluster);
+        hand_over(&mut cluster);
+        cluster.crash(B);
+        cluster.boot_empty(A);
+        cluster.heal();
+        assert_eq!(try_to_read(&mut cluster), None);
+        let statuses = [A, B, C, D].map(|store| cluster.status(store));
+        risk_without(&cluster.map, &[store_id(B)], |it| statuses.get(usize::from(it.0)))
+    };
+    assert_eq!(risk(), Risk::Beside(store_id(A)));
+    let _bug = Planted::new("former_holder_hides_its_loss");
+    assert_eq!(risk(), Risk::Nothing);
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
+use tidepool_base::switches::Planted;
 use tidepool_base::{PageId, StoreId, TreeId};
 use tidepool_store::Party;
 use tidepool_store::planner::{self, Refusal};
@@ -238,6 +239,21 @@ fn a_full_store_sheds_its_share() {
 }
 
 #[test]
+fn a_zone_that_is_back_gets_its_share_though_that_fills_most_of_it() {
+    let gets_all = || {
+        let mut cluster = filled(Cluster::in_zones(&ZONES.repeat(2)[..5], 0));
+        cluster.crash(C);
+        cluster.await_balance();
+        cluster.boot_empty(C);
+        run_with_free_bytes(&mut cluster, C, 190 << 10, 8000);
+        cluster.seats_of(Lane::Page, C) == cluster.map.placements(Lane::Page).len()
+    };
+    assert!(gets_all());
+    let _bug = Planted::new("copies_stay_in_one_zone");
+    assert!(!gets_all());
+}
+
+#[test]
 fn healing_fills_no_survivor() {
     let mut cluster = filled(Cluster::with(6, 0));
     (3..6).for_each(|id| limit_space(&mut cluster, store(id), 130 << 10));
@@ -274,11 +290,15 @@ fn pages_that_were_spread_one_by_one_heal_and_are_not_listed_again_and_again() {
 
 /// As if another program took whatever the store frees.
 fn run_with_a_full_disk(cluster: &mut Cluster, full: Party, steps: u64) {
+    run_with_free_bytes(cluster, full, 0, steps);
+}
+
+fn run_with_free_bytes(cluster: &mut Cluster, full: Party, free_bytes: usize, steps: u64) {
     let disk = cluster.disk(full, Lane::Page);
     (0..100).for_each(|number| cluster.start(3, image(number, 2, &text(number))));
     for _ in 0..steps {
         let mut platter = disk.platter();
-        platter.capacity = Some(platter.used_bytes());
+        platter.capacity = Some(platter.used_bytes() + free_bytes);
         drop(platter);
         cluster.step();
     }

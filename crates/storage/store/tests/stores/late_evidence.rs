@@ -184,7 +184,12 @@ fn an_empty_disk_that_first_hears_an_old_map_is_still_a_bad_one() {
 
 /// D is healed away, C dies, B's disk is copied, and D is back while A and B write. Then all lose power, and B's
 /// disk is put back. D has not started yet. Unless the copy `misses_c`, the disks are those of an earlier power cut.
-fn with_a_witness_that_was_away(disk_of_a: Disk, restarts_first: bool, misses_c: bool, seed: u64) -> Cluster {
+fn with_a_witness_that_was_away(
+    disk_of_a: Disk,
+    restarts_first: bool,
+    misses_c: bool,
+    seed: u64,
+) -> Cluster {
     let mut cluster = Cluster::with(4, seed);
     cluster.crash(D);
     cluster.await_balance();

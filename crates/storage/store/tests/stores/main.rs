@@ -17,6 +17,7 @@ mod late_evidence;
 mod logs;
 mod memory_disk;
 mod old_disks;
+mod operator;
 mod overtaking;
 mod pages;
 mod processes;

@@ -5,6 +5,7 @@
 //! `STORE_SEEDS=first..last` runs other seeds than the usual ones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{RefUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -53,8 +54,10 @@ struct PageHistory {
     found: BTreeMap<Incarnation, Option<PageVersion>>,
 }
 
-struct Run {
-    cluster: Cluster,
+pub struct Run {
+    pub cluster: Cluster,
+    /// How far apart the numbers of its pages are.
+    stride: u64,
     writers: BTreeMap<Incarnation, Writer>,
     /// By slot, oldest first.
     lineages: Vec<Vec<Incarnation>>,
@@ -81,7 +84,12 @@ impl Run {
             7 => Cluster::with(6, seed),
             _ => Cluster::with(3, seed),
         };
+        Run::on(cluster, 1)
+    }
+
+    pub fn on(cluster: Cluster, stride: u64) -> Run {
         let mut run = Run {
+            stride,
             scapegoat: cluster.stores()[0],
             cluster,
             writers: BTreeMap::new(),
@@ -96,11 +104,11 @@ impl Run {
         run
     }
 
-    fn chance(&mut self, one_in: u32) -> bool {
+    pub fn chance(&mut self, one_in: u32) -> bool {
         self.cluster.random.random_ratio(1, one_in)
     }
 
-    fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, among: &[T]) -> T {
         *among.choose(&mut self.cluster.random).unwrap()
     }
 
@@ -128,7 +136,8 @@ impl Run {
     fn work(&mut self, me: Incarnation) {
         let (random, log) = (&mut self.cluster.random, self.logs.get_mut(&me).unwrap());
         let writer = self.writers.get_mut(&me).unwrap();
-        let id = page(writer.slot * PAGES_PER_SLOT + random.random_range(0..PAGES_PER_SLOT));
+        let place = writer.slot * PAGES_PER_SLOT + random.random_range(0..PAGES_PER_SLOT);
+        let id = page(place * self.stride);
         let command = match random.random_range(0..40) {
             0..8 if log.appended < log.durable + 8 => {
                 log.appended += 1;
@@ -217,6 +226,7 @@ impl Run {
                 writer.busy.remove(&page).unwrap();
                 writer.known.insert(page, None);
             }
+            StorageEvent::SetAside { .. } => unreachable!("no writer asks for that"),
             StorageEvent::Fenced => {
                 assert_ne!(self.lineages[writer.slot as usize].last(), Some(&me));
                 self.writers.remove(&me);
@@ -225,7 +235,7 @@ impl Run {
         }
     }
 
-    fn step(&mut self, works: bool) {
+    pub fn step(&mut self, works: bool) {
         self.cluster.step();
         for me in self.writers.keys().copied().collect::<Vec<_>>() {
             if works {
@@ -239,8 +249,7 @@ impl Run {
 
     fn disturb_network(&mut self) {
         let stores = self.cluster.stores();
-        let parties: Vec<Party> =
-            self.writers.keys().map(|me| node(me.0)).chain(stores.clone()).collect();
+        let parties = [self.nodes(), stores.clone()].concat();
         let (store, other) = (self.pick(&stores), self.pick(&parties));
         let (from, to) = self.pick(&[(store, other), (other, store)]);
         let weather = self.pick(&[
@@ -314,8 +323,39 @@ impl Run {
         }
     }
 
+    pub fn nodes(&self) -> Vec<Party> {
+        self.writers.keys().map(|me| node(me.0)).collect()
+    }
+
+    /// All nodes are gone, with what they knew. New ones seal their logs and read them.
+    pub fn replace_all_writers(&mut self) {
+        let dead = Vec::from_iter(self.writers.keys().copied());
+        (0..SLOTS).for_each(|slot| self.replace_writer(slot));
+        self.writers.retain(|me, _| !dead.contains(me));
+        self.cluster.nodes.retain(|me, _| !dead.contains(me));
+    }
+
+    /// Compares every acknowledged write. Returns false if the stores don't answer.
+    pub fn audit(&mut self) -> bool {
+        self.replace_all_writers();
+        if !self.settles() {
+            return false;
+        }
+        for (&id, history) in &self.pages {
+            let me =
+                self.lineages[(id.number / self.stride / PAGES_PER_SLOT) as usize].last().unwrap();
+            self.writers.get_mut(me).unwrap().busy.insert(id, history.floor);
+            self.cluster.start(me.0, StorageCommand::ReadPage { page: id });
+        }
+        self.settles()
+    }
+
     /// Demands an answer to every command of every writer that has not been evicted.
     fn settle(&mut self) {
+        assert!(self.settles(), "commands stay unanswered: {}", self.cluster.describe());
+    }
+
+    fn settles(&mut self) -> bool {
         for _ in 0..10_000 {
             self.step(false);
             let is_idle = |me: &Incarnation| {
@@ -324,10 +364,10 @@ impl Run {
                 unsealed.is_empty() && reading.is_empty() && busy.is_empty() && appended == durable
             };
             if self.lineages.iter().filter_map(|lineage| lineage.last()).all(is_idle) {
-                return;
+                return true;
             }
         }
-        panic!("commands stay unanswered: {}", self.cluster.describe());
+        false
     }
 
     fn run(mut self, seed: u64) {
@@ -408,15 +448,19 @@ fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
 }
 
 fn storm(disk_speed: fn(u64) -> Option<u32>) {
+    let run = |seed| {
+        let mut run = Run::new(seed);
+        run.cluster.disk_speed = disk_speed(seed);
+        run.run(seed);
+    };
+    assert_eq!(Vec::from_iter(failing_seeds(run)), []);
+}
+
+pub fn failing_seeds(run: impl Fn(u64) + RefUnwindSafe) -> impl Iterator<Item = u64> {
     let seeds = std::env::var("STORE_SEEDS").unwrap_or_else(|_| "0..48".to_owned());
     let (first, last) = seeds.split_once("..").expect("STORE_SEEDS=first..last");
-    let fails = |&seed: &u64| {
-        let run = || {
-            let mut run = Run::new(seed);
-            run.cluster.disk_speed = disk_speed(seed);
-            run.run(seed);
-        };
-        std::panic::catch_unwind(run).inspect_err(|_| eprintln!("that was seed {seed}")).is_err()
+    let fails = move |&seed: &u64| {
+        catch_unwind(|| run(seed)).inspect_err(|_| eprintln!("that was seed {seed}")).is_err()
     };
-    assert_eq!(Vec::from_iter((first.parse().unwrap()..last.parse().unwrap()).filter(fails)), []);
+    (first.parse().unwrap()..last.parse().unwrap()).filter(fails)
 }

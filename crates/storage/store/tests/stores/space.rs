@@ -347,3 +347,29 @@ fn stores_stay_full_for_as_long_as_an_entry_does_not_fit() {
     let _bug = Planted::new("refused_write_forgotten");
     assert!(!stays_full());
 }
+
+#[test]
+fn every_entry_fits_that_had_its_space_set_aside() {
+    let all_fit = || {
+        let mut cluster = Cluster::new();
+        for store in cluster.stores() {
+            cluster.disk(store, Lane::Log).platter().capacity = Some(110_000);
+        }
+        let granted = StorageEvent::SetAside { is_granted: true };
+        let ask = |cluster: &mut Cluster, node, bytes| {
+            cluster.ask(node, StorageCommand::SetAside { bytes }) == granted
+        };
+        assert!(ask(&mut cluster, 9, 90_000));
+        // That node has died.
+        cluster.run(5200);
+        let nodes = Vec::from_iter((1..7).filter(|node| ask(&mut cluster, *node, 30_100)));
+        assert!(nodes.len() >= 3);
+        cluster.start(7, append(0, &"x".repeat(30_000)));
+        cluster.run(300);
+        nodes.iter().for_each(|node| cluster.start(*node, append(0, &"x".repeat(30_000))));
+        nodes.iter().all(|node| cluster.event_within(*node, 500).is_some())
+    };
+    assert!(all_fit());
+    let _bug = Planted::new("space_promised_twice");
+    assert!(!all_fit());
+}

@@ -4,6 +4,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidepool_base::StoreId;
 use tidepool_base::storage::StorageEvent;
+use tidepool_base::switches::Planted;
 use tidepool_store::Condition;
 
 use crate::catching_up::save_without_c;
@@ -42,6 +43,57 @@ fn the_survivor_vouches_for_any_disk_that_the_other_returns_with() {
 }
 
 #[test]
+fn two_stores_start_beside_a_dead_third_whichever_is_quicker() {
+    let all_start = || {
+        (0..60).all(|seed| {
+            let mut cluster = Cluster::with(3, seed);
+            write_off_a(&mut cluster);
+            cluster.run(300);
+            [(B, C), (C, B)]
+                .into_iter()
+                .for_each(|(from, to)| cluster.set(from, to, Weather::Rough(50)));
+            cluster.boot_empty(B);
+            cluster.run(seed);
+            cluster.boot(C);
+            cluster.run(3000);
+            cluster.status(B).is_ready() && cluster.status(C).is_ready()
+        })
+    };
+    assert!(all_start());
+    let _bug = Planted::new("recovered_store_vouches_for_nothing");
+    assert!(!all_start());
+}
+
+#[test]
+fn they_also_start_if_one_learns_late_that_its_disk_is_old() {
+    let start = || {
+        let mut cluster = Cluster::new();
+        cluster.crash(A);
+        cluster.refuse_calls(A, true);
+        // The second of the two to stand in goes back to just before that.
+        let stands_in = |it: &mut Cluster, store| !it.status(store).logs.stands_in_for.is_empty();
+        cluster.set(B, C, Weather::Rough(5));
+        cluster.run_until(|it| stands_in(it, B) != stands_in(it, C));
+        let (first, second) = if stands_in(&mut cluster, B) { (B, C) } else { (C, B) };
+        cluster.cut(B, &[C]);
+        cluster.run(300);
+        let old = cluster.snapshot(second);
+        cluster.save(1, append(0, "saved"));
+        cluster.heal();
+        cluster.cut(node(1), &[B, C]);
+        cluster.boot(first);
+        cluster.boot_from(second, old);
+        cluster.run(50);
+        cluster.heal();
+        cluster.start(1, append(1, "tells that it is old"));
+        cluster.event_within(1, 3000).is_some()
+    };
+    assert!(start());
+    let _bug = Planted::new("peer_asked_only_once");
+    assert!(!start());
+}
+
+#[test]
 fn a_silent_store_is_written_off_in_the_end_and_catches_up_by_itself() {
     let mut cluster = Cluster::new();
     cluster.cut(A, &[B, C]);
@@ -65,6 +117,32 @@ fn a_store_that_is_taken_for_dead_makes_no_quorum() {
     cluster.cut(node(1), &[C]);
     cluster.start(1, append(0, "C could not vouch for this"));
     assert_eq!(cluster.event_within(1, 1000), None);
+}
+
+/// Why that takes an operator, who promises that B will not return with its disk. A and B can't tell this from a power cut while C was away.
+#[test]
+fn a_written_off_store_that_returned_by_one_peer_would_lose_commits_to_one_bad_disk() {
+    for returns_by_one_peer in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.cut(C, &[A, B]);
+        cluster.run(7000);
+        cluster.crash(B);
+        cluster.heal();
+        cluster.run(1000);
+        if returns_by_one_peer {
+            cluster.accept_loss(C, &[B]);
+        }
+        cluster.start(1, append(0, "on A and C"));
+        assert_eq!(cluster.event_within(1, 3000).is_some(), returns_by_one_peer);
+
+        cluster.nodes.clear();
+        [A, C].into_iter().for_each(|store| cluster.crash(store));
+        cluster.run(10);
+        cluster.boot_empty(A);
+        cluster.boot(B);
+        cluster.run(1000);
+        assert!(cluster.recover(2, 1).is_empty());
+    }
 }
 
 #[test]

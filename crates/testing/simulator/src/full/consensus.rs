@@ -41,6 +41,9 @@ struct Log {
     state: State,
     /// There are two sets while they change.
     voters: Vec<BTreeSet<usize>>,
+    /// Those that its last change has left out. As in openraft they may lead until that is committed, since the
+    /// others may need their votes, and have shorter logs.
+    outgoing: BTreeSet<usize>,
 }
 
 impl Log {
@@ -51,6 +54,10 @@ impl Log {
 
     fn has_voter(&self, store: usize) -> bool {
         self.voters.iter().any(|set| set.contains(&store))
+    }
+
+    fn may_lead(&self, store: usize) -> bool {
+        self.has_voter(store) || self.outgoing.contains(&store)
     }
 
     fn named_voters(&self) -> BTreeSet<usize> {
@@ -69,8 +76,12 @@ pub fn caller(process: usize, follower: Option<usize>) -> Caller {
 impl Consensus {
     pub fn new() -> Consensus {
         let state = State::opened(CLUSTER, String::new());
-        let log =
-            Log { end: (0, 0), state: state.clone(), voters: vec![(0..FIRST_VOTERS).collect()] };
+        let log = Log {
+            end: (0, 0),
+            state: state.clone(),
+            voters: vec![(0..FIRST_VOTERS).collect()],
+            outgoing: BTreeSet::new(),
+        };
         Consensus {
             logs: std::array::from_fn(|_| log.clone()),
             committed_end: log.end,
@@ -97,12 +108,12 @@ impl World {
 
     fn has_quorum(&self, store: usize) -> bool {
         let log = &self.consensus.logs[store];
-        log.has_voter(store) && log.is_quorum(|other| self.are_in_touch(store, other))
+        log.may_lead(store) && log.is_quorum(|other| self.are_in_touch(store, other))
     }
 
     fn can_win(&self, store: usize) -> bool {
         let (logs, own) = (&self.consensus.logs, &self.consensus.logs[store]);
-        own.has_voter(store)
+        own.may_lead(store)
             && own.is_quorum(|it| self.are_in_touch(store, it) && logs[it].end <= own.end)
     }
 
@@ -167,6 +178,7 @@ impl World {
         note!(self, "VOTERS {voters:?}");
         self.count("changes of voters", 1);
         let log = &mut self.consensus.logs[leader];
+        log.outgoing = &log.voters[0] - &voters[0];
         (log.voters, log.end.1) = (voters, log.end.1 + 1);
         self.note_append(leader);
     }
@@ -202,6 +214,9 @@ impl World {
             }
         }
         for store in reached {
+            if self.consensus.logs[store].end == self.consensus.committed_end {
+                self.consensus.logs[store].outgoing.clear();
+            }
             let running = self.stores[store].running.as_mut().expect("it can vote");
             let now = running.clock.read(self.timeline.now());
             running.keeper.handle_state(now, &self.consensus.committed);

@@ -142,6 +142,9 @@ impl World {
                 self.seal(log);
                 return Some(StorageEvent::Sealed { log });
             }
+            StorageCommand::SetAside { .. } => {
+                return Some(StorageEvent::SetAside { is_granted: true });
+            }
             StorageCommand::Fence { .. } | StorageCommand::Hasten { .. } => {}
             StorageCommand::ReadLog { log, from } => return Some(self.read_log(log, from)),
             StorageCommand::DeleteLog { log } => self.delete_ideal_log(log),
