@@ -113,7 +113,11 @@ fn the_console_shows_load_and_a_recovery_in_a_browser() {
 }
 
 /// With the shipped configuration, as `edit` leaves it.
-pub fn start_haproxy(cluster: &Cluster, front: &Ports, edit: fn(String) -> String) -> Background {
+pub fn start_haproxy(
+    cluster: &Cluster,
+    front: &Ports,
+    edit: impl FnOnce(String) -> String,
+) -> Background {
     let address = format!("127.0.0.1:{}", front.first);
     let mut config = std::fs::read_to_string(repository("deploy/haproxy.cfg")).unwrap();
     config = config.replace("0.0.0.0:5432", &address).replace("maxconn 9000", "maxconn 100");
@@ -144,6 +148,28 @@ fn haproxy_sends_clients_past_a_dead_node_and_a_paused_one() {
     load.finish();
 }
 
+/// After a reload, the old process keeps its connections but makes no checks.
+#[test]
+fn haproxy_finds_a_vanished_node_without_its_checks() {
+    let (cluster, front) = (start("--nodes 3 --threads 1"), Ports::reserve());
+    let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let _haproxy = start_haproxy(&cluster, &front, |it| {
+        let head =
+            it.split_once("default-server").unwrap().0.replace("30s", "1s").replace("10s", "1s");
+        format!("{head}server node {}\n", node.local_addr().unwrap())
+    });
+    let _probe = node.accept().unwrap();
+    let client = RawClient::open(front.first);
+    let (connection, _) = node.accept().unwrap();
+    drop_all_packets(&connection);
+    assert!(!client.is_silent_for(std::time::Duration::from_secs(30)));
+}
+
+fn drop_all_packets(stream: &TcpStream) {
+    const RETURN: u16 = 6;
+    SockRef::from(stream).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+}
+
 #[test]
 fn a_client_that_vanishes_behind_haproxy_loses_its_locks() {
     let (cluster, front) = (start("--nodes 3 --threads 1"), Ports::reserve());
@@ -151,10 +177,9 @@ fn a_client_that_vanishes_behind_haproxy_loses_its_locks() {
         start_haproxy(&cluster, &front, |it| it.replace("30s", "1s").replace("10s", "1s"));
     let mut holder = RawClient::log_in(front.first, "tidepool", PASSWORD).unwrap();
     holder.query("SELECT pg_advisory_lock(1)").lines();
-    // By then its kernel has acknowledged the answer. It drops every later packet.
+    // By then its kernel has acknowledged the answer.
     assert!(holder.is_silent_for(std::time::Duration::from_millis(500)));
-    const RETURN: u16 = 6;
-    SockRef::from(&holder.stream).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    drop_all_packets(&holder.stream);
     let mut next = crate::greedy_clients::raw(&cluster, 0);
     eventually("the lock is free", || {
         next.query("SELECT pg_try_advisory_lock(1)").lines()[0] == "(t)"
