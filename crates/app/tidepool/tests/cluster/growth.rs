@@ -14,6 +14,7 @@ use tidepool_testbed::{Cluster, RawClient, describe, repository, succeed};
 
 const SETUP: &str = "
     CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION ltree; CREATE EXTENSION pg_trgm;
+    CREATE USER host PASSWORD 'guest' SUPERUSER;
     CREATE USER guest PASSWORD 'guest' CREATEROLE; GRANT ALL ON SCHEMA public TO guest; SET ROLE guest;
     CREATE TYPE pair AS (a int, b int);
     CREATE TABLE t (id int PRIMARY KEY, a int, \"and\" int, s text, v int[], j jsonb, p pair);
@@ -61,7 +62,8 @@ fn no_size_of_any_construct_harms_a_node() {
 }
 
 fn grow(cluster: &Cluster, construct: &str, sizes: &[usize]) -> Result<(), String> {
-    let login = [("user", "guest"), ("database", "tidepool")];
+    let user = if construct.starts_with("/* superuser */") { "host" } else { "guest" };
+    let login = [("user", user), ("database", "tidepool")];
     let client = &mut RawClient::log_in_with(cluster.port(0), "guest", &login)?;
     run(client, &format!("SET statement_timeout = {}", TIMEOUT.as_millis()))?;
     let mut next_size = 0;
