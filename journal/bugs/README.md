@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 768: 741 fixed, 9 refused, 5 left, 13 no bug.
+Of 770: 743 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -171,6 +171,8 @@ Of 768: 741 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [A failed COPY left a listener deaf](failed-copy-deafens-a-listener.md) | fixed |
 | promise | [Half a request turned the idle timeouts off](half-a-request-stops-the-idle-timeout.md) | fixed |
 | promise | [A transaction manager was not told why its connection ended](manager-is-not-told-why.md) | fixed |
+| promise | [After a reload, HAProxy never found a node that had vanished](reloaded-haproxy-misses-a-vanished-node.md) | fixed |
+| promise | [A second Execute of SHOW, FETCH or EXECUTE got 55000](second-execute-of-show-fails.md) | fixed |
 
 ## fast-path
 

@@ -256,8 +256,10 @@ impl Session {
                     self.sample(prepared, &outcome);
                     arguments.clear();
                     self.spare_arguments = std::mem::take(arguments);
+                    let has_rows =
+                        prepared.columns.is_some() || self.columns_of(prepared).is_some();
                     let tag = match &outcome {
-                        Outcome::Complete(tag) if prepared.columns.is_some() => Some(tag.clone()),
+                        Outcome::Complete(tag) if has_rows => Some(tag.clone()),
                         _ => None,
                     };
                     portal.state = State::Finished(prepared.clone(), tag);

@@ -164,3 +164,15 @@ fn running_a_reset_twice_is_an_ordinary_error() {
         }
     });
 }
+
+#[test]
+fn any_portal_with_rows_may_be_asked_for_more() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.query("BEGIN; PREPARE one AS SELECT 1; DECLARE c CURSOR FOR VALUES (1), (2)").lines();
+    for sql in ["SHOW work_mem", "EXECUTE one", "FETCH c"] {
+        let answers = client.extended(sql).execute("", 0).sync().exchange();
+        let kinds = Vec::from_iter(answers.iter().map(|it| it.0).filter(|it| b"DCE".contains(it)));
+        assert_eq!(kinds, b"DCC", "{sql}");
+    }
+}
