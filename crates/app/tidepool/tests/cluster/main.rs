@@ -60,6 +60,7 @@ mod live_trees;
 mod lock_ends;
 mod logins;
 mod meanings;
+mod migration_pairs;
 mod migrations;
 mod missing_stores;
 mod monitoring;
