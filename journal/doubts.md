@@ -30,7 +30,7 @@
 - A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
 - A way back that `69d893fa` made has a slot whose name is not random, so `go-back` may accept another cluster.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
-- The table lock of a bare Parse may outlast ROLLBACK TO. An enum variable may give 22P02 after ADD VALUE and COMMIT. A partition's trigger may be unable to pass NEW as its parent's row.
+- The table lock of a bare Parse may outlast ROLLBACK TO.
 - A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.
 - After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
 - Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 770: 743 fixed, 9 refused, 5 left, 13 no bug.
+Of 771: 744 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -580,6 +580,7 @@ Of 770: 743 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A virtual column kept the values of its old type](virtual-column-kept-its-rounding.md) | fixed |
 | stop | [After an upgrade, logins waited for a prepared transaction that no one could finish](upgrade-waits-for-a-table-that-an-index-reads.md) | fixed |
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
+| promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
 
 ## snapshots
 

@@ -261,9 +261,17 @@ impl<'a> Ddl<'a> {
         Ok(())
     }
 
+    pub fn is_index(&self, id: ObjectId) -> bool {
+        matches!(self.catalog().relation(id), Some(tidepool_catalog::Relation::Index(..)))
+    }
+
     /// Keeps objects that a new definition names from changing until the commit.
     pub async fn rely_on(&self, ids: &[ObjectId]) -> Result<()> {
         let before = self.catalog();
+        // ALTER INDEX ... RENAME leaves the table open, so an index's name has a lock of its own.
+        for index in ids.iter().filter(|&&id| self.is_index(id)) {
+            self.transaction.enter(index.table_lock()).await?;
+        }
         let ids: Vec<_> = ids.iter().copied().filter(|&id| before.object(id).is_some()).collect();
         for id in &ids {
             before.require_fresh(*id)?;

@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
-use tidepool_catalog::{Object, ObjectId, Privileges, Table};
+use tidepool_catalog::{Excluded, Object, ObjectId, Privileges, Table};
 use tidepool_query::ast::ObjectType::{self as Kinds, *};
 use tidepool_query::{NodeEnum, ast};
+use tidepool_txn::TableLockMode;
 use tidepool_types::{EnumType, Result, SqlError, bail};
 
 use crate::context::{Ddl, Found};
@@ -157,6 +158,11 @@ impl Ddl<'_> {
     async fn rename_member(&mut self, id: ObjectId, member: ObjectId, new: &str) -> Result<()> {
         let mut table = Table::clone(&*self.table(id)?);
         if table.index_names().any(|index| index.0 == member) {
+            if self.excluded < Excluded::Everyone {
+                self.transaction
+                    .hold_table_lock(member.table_lock(), TableLockMode::Exclusive, true)
+                    .await?;
+            }
             self.take_name(table.schema, new, false).await?;
         }
         if table.has_constraint(new)

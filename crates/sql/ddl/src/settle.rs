@@ -45,6 +45,7 @@ impl Ddl<'_> {
                 error
             })?;
             let mut grounds = self.catalog().grounds_of(found.dependencies.iter().copied());
+            grounds.extend(found.dependencies.iter().filter(|&&id| self.is_index(id)));
             grounds.retain(|&id| entered.insert(id));
             if grounds.is_empty() {
                 break found;

@@ -41,3 +41,17 @@ fn a_copy_waits_only_for_the_partitions_that_hold_its_parents() {
         }
     });
 }
+
+#[test]
+fn a_view_that_is_not_yet_committed_follows_its_indexs_new_name() {
+    on_both(|connect| {
+        let [mut client, mut migration] = [connect(), connect()];
+        client.query("CREATE TABLE t (id int); CREATE INDEX first ON t (id)").lines();
+        client.query("BEGIN; CREATE VIEW named AS SELECT 'first'::regclass").lines();
+        let rename = "ALTER INDEX IF EXISTS first RENAME TO second";
+        migration.query(&format!("SET LOCAL lock_timeout = 200; {rename}")).lines();
+        client.query("COMMIT").lines();
+        migration.query(rename).lines();
+        assert_eq!(client.query("TABLE named").lines(), ["(second)", "SELECT 1"]);
+    });
+}

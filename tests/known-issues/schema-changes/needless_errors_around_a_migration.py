@@ -1,0 +1,65 @@
+"""A few statements around a migration get an error that PostgreSQL does not give.
+
+Causes: a rebuilt index's entries all look new to `find_conflict`. `rearrange` sees only its own connection's views.
+Dropping a foreign key does not lock the parent. A partition's row has no cast to its parent's type.
+
+Should: all succeed.
+"""
+
+import time
+
+from harness import Cluster, main, same
+
+
+def run(steps):
+    with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
+        one, other = cluster.connect(), cluster.connect()
+        one.ok("""create table t (id int primary key, code int unique); insert into t values (1, 1);
+            create table child (id int constraint known references t);
+            create table whole (id int) partition by list (id);
+            create table part (spare int, id int); alter table part drop spare""")
+        same("the error", steps(one, other)[-1].state, None)
+
+
+def upsert_after_reindex():
+    def steps(one, other):
+        one.ok("begin isolation level repeatable read; select")
+        other.ok("reindex table t")
+        return one.query("insert into t values (2, 1) on conflict (code) do nothing")
+
+    run(steps)
+
+
+def temporary_view_after_attach():
+    def steps(one, other):
+        one.ok("create temp view own as table part")
+        other.ok("alter table whole attach partition part default")
+        return one.query("table own")
+
+    run(steps)
+
+
+def foreign_key_added_again():
+    def steps(one, other):
+        one.ok("begin; alter table child drop constraint known")
+        other.start("delete from t")
+        time.sleep(0.5)
+        answers = one.query("alter table child add foreign key (id) references t; commit")
+        return answers if answers[-1].state else other.collect()
+
+    run(steps)
+
+
+def partitions_row_as_its_parents():
+    def steps(one, _):
+        one.ok("alter table whole attach partition part default; create function f(whole) returns int return 1")
+        return one.query("select f(part) from part")
+
+    run(steps)
+
+
+def control():
+    run(lambda one, _: one.query("table t"))
+
+
+main(upsert_after_reindex, temporary_view_after_attach, foreign_key_added_again, partitions_row_as_its_parents, control)
