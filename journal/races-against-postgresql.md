@@ -22,3 +22,23 @@ update would be exact, but costs a message on the path of every read-modify-writ
 
 **Left as it is.** An update of a key takes its strong lock only once it knows that the key changes,
 so it can deadlock with a foreign key's check where PostgreSQL would not: 3 schedules of 700.
+
+## Probing the locks
+
+Comparing only answers and waits missed a lock that was dropped or kept, unless a later step happened to meet it. So a second, wider grammar has a client on a fourth node try
+the rows in every strength after each step. Its first 260 schedules found [a portal that saw a later row](bugs/taker-fetches-a-later-row.md) and
+[a row that was held during a later wait](bugs/premise-is-judged-after-a-later-wait.md), and two differences that are left. In both, tidepool holds fewer locks:
+
+- A commit's claims are all or nothing, so one that waits holds none. Otherwise a hot total would be closed to its readers for as long as any of its writers waits. This is a known issue.
+- PostgreSQL keeps its lock on a row that it has waited for and that no longer matches.
+
+    TIDEPOOL_FIRST_SCHEDULE=1000 TIDEPOOL_SCHEDULES=2000 cargo test --test cluster interleavings
+
+## The errors that stay
+
+| Where PostgreSQL has none | Why |
+|---|---|
+| 40001 for a row that has moved or been replaced | Rows lie at their primary keys, and an old version has no pointer to the next. Following a guess could change another row. |
+| 40001 beside a LATERAL union | Its recheck would need the rows that it read for the old version. |
+| 40001 after a partition's rewrite | Entering every partition in advance would make DDL on one stop the users of all. |
+| 40P01 where PostgreSQL lets a row's waiter pass another | Waiters keep their order, so that none starves. |
