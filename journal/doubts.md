@@ -6,7 +6,6 @@
 
 - A segment that is stored while its note is only owed keeps the cluster's own next series out of its place, if the cluster or the backup dies before the note
   commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
-- An INSERT of two or three rows with ON CONFLICT, which has assumed its keys free, holds an earlier row that conflicts while it waits for a later key. PostgreSQL would not. A larger one was seen to, and no longer does.
 - Four things that [many machines showed](three-terabytes.md#what-is-left): stalls on 96 nodes, half the rate after a lost store, restless leaders, and a generator that hangs.
 - `simulator --seed 3040079 --stack full --chains` failed on `a81c1669`: a commit got 53100 while one store was full and another cut off. The manual allows that, but `lacks_space` counts only a dead store as away.
 - An import's rehearsal refuses a function whose `record` has one field with different types on two branches. That one was seen, and is left.
@@ -19,10 +18,7 @@
 - A long query string of nothing but SET or LISTEN may not heed a cancel.
 - Near the memory limit, very many prepared statements, portals or channels may slow each statement of their connection, as
   [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
-- A transaction that drops partitions in several statements, the newer first, may deadlock with a query that reads them all. One DROP TABLE closes them in the queries' order.
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
-- `LOCK TABLE ... IN SHARE MODE` keeps out a second such lock, which PostgreSQL admits.
-- REASSIGN OWNED passes over other connections' temporary objects.
 - `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
 - `tidepool check` got 42704 for an indexed function whose body names a type of `public` without its schema.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
@@ -36,7 +32,7 @@
 - Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. Not traced.
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
-- A CACHE sequence may draw ahead of an earlier statement's wait. A waiting batch has entered its later statements' tables, which may give 40P01. The simulator does not exercise `txn/src/transaction/waits.rs`.
+- The simulator does not exercise `txn/src/transaction/waits.rs`.
 - The scale of a numeric `power`, extreme `width_bucket`s, the quarter of a negative interval, and `to_char` with `TZ` or `PR` differ from PostgreSQL 18's. They may be 15's.
 
 ## Seen, and judged harmless
@@ -52,3 +48,4 @@
 - FOR SHARE of 1.3 million rows had not ended after 150 s on a very busy machine. 150,000 rows took 14 s there.
 - On a node whose clock is 1 s behind, `pg_sleep_until(now() + '0.1 s')` slept 1.1 s once `now()` had been moved forward.
 - `ORDER BY id LIMIT 1 FOR UPDATE NOWAIT` refused a free row beside a shared increment of another.
+- A CACHE sequence draws ahead of an earlier statement's wait. An update of a deferrable UNIQUE key lets FOR KEY SHARE in.

@@ -10,6 +10,6 @@ Found by a test of the write path: the `unique` cases of `deferred_check_comes_b
 
 **Cost.** If the key was not free the first time either, a trigger in between may mend it, where PostgreSQL refuses.
 
-**What is left.** The script's two cases of foreign keys (23503): a child's check is postponed only once a trigger is queued.
+That fix [has been replaced](deferred-check-knows-no-row.md).
 
 **Test.** `pgwire/tests/scenarios/alone/order-of-deferred-work.txt`.

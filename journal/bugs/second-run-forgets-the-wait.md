@@ -12,6 +12,6 @@ The UPDATE then changed the row that had replaced its own, or rows that were ins
 
 **Cost.** After a wait, each later insert, increment and foreign key of the request takes a round trip, while the row is held. Not measured.
 
-**What is left.** Who joins a chain still runs as if it had arrived when its turn came. An increment that was assumed *before* the wait, and whose guard fails after it, still costs the place in the queue.
+**What is left.** Who joins a chain still runs as if it had arrived when its turn came. An increment that was assumed *before* the wait was [mended later](premise-is-judged-after-a-later-wait.md).
 
 **Test.** `pgwire/tests/scenarios/racing/finished-waits.txt`.

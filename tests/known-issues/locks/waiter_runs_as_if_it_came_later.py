@@ -1,11 +1,12 @@
-"""A request that waits for a row runs as if it had arrived later, after a failed guard or in a crowd.
+"""A request that waits for a row runs as if it had arrived later, if it has its commit in hand or joins a crowd.
 
-What a user sees: a guarded increment matches nothing, and the request's next statement loses its place to a later
-waiter. Or it joins a crowded row, and its subquery shows what was committed during the wait.
+What a user sees: a request increments one row and waits for a second, and a later writer of the first row goes ahead
+of it. Or it joins a crowded row, and its subquery shows what was committed during the wait.
 
-Cause: "What is left" in journal/bugs/second-run-forgets-the-wait.md.
+Cause: a commit's claims are all or nothing (node/src/transactions/acquire.rs), and "What is left" in
+journal/bugs/second-run-forgets-the-wait.md.
 
-Should: waiters keep their order, and the subquery shows the old quota.
+Should: writers keep their order, and the subquery shows the old quota.
 """
 
 import threading
@@ -18,18 +19,19 @@ TABLES = """create table t (id int primary key, n int); insert into t values (1,
 HOLD = "begin; select from t where id = 1 for update"
 
 
-def after_an_increment(guard):
+def after_an_increment(setting):
     with Cluster(nodes=2, flags=["--threads", 1]) as cluster:
         holder, first, second = cluster.connect(), cluster.connect(), cluster.connect(1)
         holder.ok(TABLES)
         holder.ok(HOLD)
-        first.start(f"update quota set n = n - 1 where id = 1 and {guard}; update t set n = n * 10 + 1 where id = 1")
+        first.ok(f"set tidepool.increments = {setting}")
+        first.start("update quota set n = n + 1 where id = 1; update t set n = n + 1 where id = 1")
         time.sleep(0.5)
-        second.start("update t set n = n * 10 + 2 where id = 1")
+        second.start("update quota set n = n * 10 + 2 where id = 1")
         time.sleep(0.5)
         holder.ok("commit")
         assert not first.collect()[-1].state and not second.collect()[-1].state
-        same("the waiters, in the order in which they wrote", holder.one("select n from t"), "12")
+        same("the writers, in the order in which they wrote", holder.one("select n from quota"), "12")
 
 
 def beside(others):
@@ -59,8 +61,8 @@ def beside(others):
             thread.join()
 
 
-def failed_guard():
-    after_an_increment("n > 0")
+def commit_in_hand():
+    after_an_increment("committing")
 
 
 def crowded_row():
@@ -68,8 +70,8 @@ def crowded_row():
 
 
 def control():
-    after_an_increment("n >= 0")
+    after_an_increment("locked")
     beside(0)
 
 
-main(failed_guard, crowded_row, control)
+main(commit_in_hand, crowded_row, control)

@@ -66,6 +66,10 @@ impl Reporter {
             has_pages: shard.cache.has_pages(),
             waits: self.waits.iter().copied().chain(transactions.successions()).collect(),
             giving_back: transactions.giving_back(),
+            intentions: transactions
+                .iter()
+                .filter_map(|it| Some((it.id, it.present_intention()?)))
+                .collect(),
             companions: transactions.companions(),
             waivers: shard.cache.vote_on_waivers(&round.waivers, || {
                 transactions.iter().map(|it| it.id.number).min()

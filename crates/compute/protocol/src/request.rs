@@ -27,6 +27,8 @@ impl RowKey {
     pub const ARRIVED: u8 = 4;
     /// The row was updated under a lock that keeps key shares out, so those must heed the new version.
     pub const SEIZED: u8 = 5;
+    /// A row with unique keys that moves also renews the older of these, so they tell of the last two moves.
+    pub const LAST_MOVES: [u8; 2] = [6, 7];
 
     /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {
@@ -143,6 +145,11 @@ pub enum Request {
     },
     /// Gives up a table lock that it has only just closed. The reply is `Unlocked`.
     Reopen(TableLock),
+    /// The same for one that it has only just entered.
+    Leave(TableLock),
+    /// Says which table locks it is about to take as one. Until it has them all, a request for one may fail with
+    /// [`crate::EngineError::WouldWait`], to let another go first and so avoid a deadlock. It costs no message, and the reply is `Noted`.
+    Intend(Vec<(TableLock, TableLockMode)>),
     /// Lists its locks, for the record of a prepared transaction. It costs no message.
     Holdings,
     /// Says that this transaction's client also runs that one, on the same node, so that whoever
@@ -385,7 +392,7 @@ pub struct TableLock {
     pub id: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TableLockMode {
     Shared,
     /// Closes the table lock on every node, and waits for all other transactions inside to end.

@@ -3,15 +3,21 @@
 //!
 //! All are in one queue, and are done in its order. Whoever works it off first *claims* all that is
 //! due, so that a SET CONSTRAINTS inside a trigger finds only what is left.
+//!
+//! As in PostgreSQL, a check is for one version of a row. Whoever replaces that version *withdraws* the check, and
+//! asks for another if the new version needs one.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
+use tidepool_txn::RowKey;
 use tidepool_types::Value;
 
-use crate::{CatalogSession, Cause, Deferrable, ForeignKey, ObjectId, Obligation, Table};
+use crate::{CatalogSession, Cause, Deferrable, ForeignKey, ObjectId, Obligation};
 
 const CHECKS_AT_ONCE: usize = 1024;
+/// Later checks forget their rows, so that equal ones can be merged.
+const MOST_WORK_WITH_ROWS: usize = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -59,6 +65,8 @@ pub(crate) struct Deferrals {
     first_waiting: usize,
     /// Positions in the queue, in the order in which they are done.
     claimed: Vec<usize>,
+    /// The constraint, row and position of all work that names a row.
+    by_row: BTreeSet<(ObjectId, RowKey, usize)>,
     /// Latest last.
     choices: Vec<Choice>,
     has_firings: bool,
@@ -67,9 +75,10 @@ pub(crate) struct Deferrals {
 }
 
 enum Work {
-    Check(Obligation),
-    /// A child was updated or deleted. PostgreSQL checks only a row's last version, so an earlier check that is equal comes here.
-    Postponement(Obligation),
+    /// With the row that was written, if that is known.
+    Check(Obligation, Option<Box<RowKey>>),
+    /// Of the row's earlier checks for this constraint.
+    Withdrawal(ObjectId, Box<RowKey>),
     Firing(Box<Firing>),
 }
 
@@ -101,10 +110,26 @@ pub(crate) struct DeferralMark {
 impl Work {
     fn constraint(&self) -> ObjectId {
         match self {
-            Work::Check(obligation) | Work::Postponement(obligation) => obligation.key,
+            Work::Check(obligation, _) => obligation.key,
+            Work::Withdrawal(constraint, _) => *constraint,
             Work::Firing(firing) => firing.trigger,
         }
     }
+
+    fn entry_by_row(&self, position: usize) -> Option<(ObjectId, RowKey, usize)> {
+        let (Work::Check(_, Some(row)) | Work::Withdrawal(_, row)) = self else { return None };
+        Some((self.constraint(), RowKey::clone(row), position))
+    }
+
+    /// Nothing tells whether PostgreSQL would make such a check here, or later, or not at all.
+    fn has_forgotten_row(&self) -> bool {
+        matches!(self, Work::Check(it, None) if matches!(it.cause, Cause::ChildWritten | Cause::KeyTaken))
+    }
+}
+
+/// It is then made last. A child may have moved unnoticed, and left its place to the row that withdrew the check.
+fn outlasts_withdrawal(check: &Obligation) -> bool {
+    check.cause == Cause::ChildWritten
 }
 
 impl Deferrals {
@@ -117,9 +142,11 @@ impl Deferrals {
     }
 
     pub fn unchecked(&self) -> impl Iterator<Item = &Obligation> {
-        self.pending().filter_map(|work| match work {
-            Work::Check(obligation) => Some(obligation),
-            Work::Postponement(_) | Work::Firing(_) => None,
+        self.queue.iter().enumerate().filter_map(|(position, it)| match it {
+            (Work::Check(check, _), Progress::Waiting | Progress::Claimed) => {
+                (outlasts_withdrawal(check) || !self.is_withdrawn(position)).then_some(check)
+            }
+            _ => None,
         })
     }
 
@@ -130,8 +157,13 @@ impl Deferrals {
     }
 
     fn push(&mut self, work: Work) {
+        if let Some(entry) = work.entry_by_row(self.queue.len()) {
+            self.obligation_bytes += 2 * (size_of_val(&entry) + entry.1.key.len());
+            self.by_row.insert(entry);
+        }
         match &work {
-            Work::Check(obligation) | Work::Postponement(obligation) => {
+            Work::Withdrawal(..) => {}
+            Work::Check(obligation, _) => {
                 self.obligation_bytes += size_of::<(Work, Progress)>()
                     + obligation.reference.iter().map(Value::size_bytes).sum::<usize>();
             }
@@ -143,30 +175,30 @@ impl Deferrals {
         self.queue.push((work, Progress::Waiting));
     }
 
-    /// Moves the checks that are claimed from `start` on to their last postponements.
-    /// A unique key is checked where it was last taken, since it may have been free until then.
-    fn postpone_checks(&mut self, start: usize) {
-        let Deferrals { queue, claimed, .. } = self;
-        let name = |it: &Obligation| (it.key, Table::key_from(&it.reference));
-        let mut places = BTreeMap::new();
-        for &position in &claimed[start..] {
-            if let Work::Postponement(obligation)
-            | Work::Check(obligation @ Obligation { cause: Cause::KeyTaken, .. }) =
-                &queue[position].0
-            {
-                places.insert(name(obligation), position);
+    fn last_position_of(&self, constraint: ObjectId, row: &RowKey) -> Option<usize> {
+        let last = self.by_row.range(..(constraint, row.clone(), usize::MAX)).next_back()?;
+        (last.0 == constraint && last.1 == *row).then_some(last.2)
+    }
+
+    fn is_withdrawn(&self, position: usize) -> bool {
+        let Some(from) = self.queue[position].0.entry_by_row(position + 1) else { return false };
+        let to = (from.0, from.1.clone(), usize::MAX);
+        self.by_row.range(from..to).any(|it| matches!(self.queue[it.2].0, Work::Withdrawal(..)))
+    }
+
+    /// Says whether there was any.
+    fn claim(&mut self, is_due: impl Fn(&Deferrals, &Work) -> bool) -> bool {
+        let (start, end) = (self.claimed.len(), self.queue.len());
+        for position in std::mem::replace(&mut self.first_waiting, end)..end {
+            let (work, Progress::Waiting) = &self.queue[position] else { continue };
+            if is_due(self, work) {
+                self.queue[position].1 = Progress::Claimed;
+                self.claimed.push(position);
+            } else {
+                self.first_waiting = self.first_waiting.min(position);
             }
         }
-        if !places.is_empty() {
-            claimed[start..].sort_by_cached_key(|&position| match &queue[position].0 {
-                Work::Check(check)
-                    if matches!(check.cause, Cause::ChildWritten | Cause::KeyTaken) =>
-                {
-                    places.get(&name(check)).map_or(position, |&place| place.max(position))
-                }
-                _ => position,
-            });
-        }
+        self.claimed.len() > start
     }
 
     pub fn mark(&self) -> DeferralMark {
@@ -185,6 +217,11 @@ impl Deferrals {
         for position in self.claimed.drain(mark.claimed.min(self.claimed.len())..) {
             self.queue[position].1 = Progress::Waiting;
             self.first_waiting = self.first_waiting.min(position);
+        }
+        for (position, (work, _)) in self.queue.iter().enumerate().skip(mark.queue) {
+            if let Some(entry) = work.entry_by_row(position) {
+                self.by_row.remove(&entry);
+            }
         }
         self.queue.truncate(mark.queue);
         self.choices.truncate(mark.choices);
@@ -206,17 +243,38 @@ impl CatalogSession {
         self.defers(constraint, Some(Deferrable::InitiallyDeferred))
     }
 
-    pub fn defer(&self, obligation: Obligation) {
+    /// Whether a check that comes after so much more work may still name its row.
+    pub fn has_room_for_row(&self, after: usize) -> bool {
+        self.deferrals.borrow().queue.len() + after < MOST_WORK_WITH_ROWS
+    }
+
+    pub fn defer(&self, obligation: Obligation, row: Option<Box<RowKey>>) {
         let deferrals = &mut *self.deferrals.borrow_mut();
-        if !matches!(deferrals.queue.last(), Some((Work::Check(last), Progress::Waiting)) if *last == obligation)
+        if row.is_some()
+            || !matches!(deferrals.queue.last(), Some((Work::Check(last, None), Progress::Waiting)) if *last == obligation)
         {
-            deferrals.push(Work::Check(obligation));
+            deferrals.push(Work::Check(obligation, row));
         }
     }
 
-    /// If this check has been deferred, it is not made before what has been deferred so far.
-    pub fn postpone(&self, obligation: Obligation) {
-        self.deferrals.borrow_mut().push(Work::Postponement(obligation));
+    /// For a row that has been updated or deleted. Says whether it had a check to come, which the caller must then replace.
+    pub fn withdraw_check(&self, constraint: ObjectId, row: &RowKey) -> bool {
+        let deferrals = &mut *self.deferrals.borrow_mut();
+        let is_unchecked = deferrals.last_position_of(constraint, row).is_some_and(|last| {
+            matches!(
+                deferrals.queue[last],
+                (Work::Check(..), Progress::Waiting | Progress::Claimed)
+            )
+        });
+        if is_unchecked {
+            deferrals.push(Work::Withdrawal(constraint, Box::new(row.clone())));
+        }
+        is_unchecked
+    }
+
+    /// Whether any of a constraint's checks has named its row.
+    pub fn has_checks_of_rows(&self, constraint: ObjectId) -> bool {
+        self.deferrals.borrow().by_row.iter().any(|it| it.0 == constraint)
     }
 
     /// About how much memory all that was put off holds.
@@ -245,32 +303,36 @@ impl CatalogSession {
     /// Claims the work that is no longer deferred, or all if the transaction `is_ending`. `None` if there is none.
     pub fn claim_deferred(&self, is_ending: bool) -> Option<Claim> {
         let deferrals = &mut *self.deferrals.borrow_mut();
-        let (start, end) = (deferrals.claimed.len(), deferrals.queue.len());
-        for position in std::mem::replace(&mut deferrals.first_waiting, end)..end {
-            let (work, Progress::Waiting) = &deferrals.queue[position] else { continue };
-            if is_ending || deferrals.choice_for(work.constraint()) == Some(false) {
-                deferrals.queue[position].1 = Progress::Claimed;
-                deferrals.claimed.push(position);
-            } else {
-                deferrals.first_waiting = deferrals.first_waiting.min(position);
-            }
-        }
-        deferrals.postpone_checks(start);
-        Some(Claim(start..deferrals.claimed.len())).filter(|claim| !claim.0.is_empty())
+        let start = deferrals.claimed.len();
+        let is_due = |all: &Deferrals, work: &Work| {
+            is_ending || all.choice_for(work.constraint()) == Some(false)
+        };
+        // A check that has forgotten its row comes after all triggers, so that it never fails too early.
+        let is_in_turn = |all: &Deferrals, work: &Work| {
+            is_due(all, work) && !(all.has_firings && work.has_forgotten_row())
+        };
+        (deferrals.claim(is_in_turn) || deferrals.claim(is_due))
+            .then_some(Claim(start..deferrals.claimed.len()))
     }
 
     pub fn take_due(&self, Claim(left): &mut Claim) -> Option<DueWork> {
-        let Deferrals { queue, claimed, .. } = &mut *self.deferrals.borrow_mut();
+        let deferrals = &mut *self.deferrals.borrow_mut();
         let mut checks = Vec::new();
         while left.start < left.end && checks.len() < CHECKS_AT_ONCE {
-            let (work, progress) = &mut queue[claimed[left.start]];
+            let position = deferrals.claimed[left.start];
+            let (work, progress) = &mut deferrals.queue[position];
             if matches!(work, Work::Firing(_)) && !checks.is_empty() {
                 break;
             }
             (*progress, left.start) = (Progress::Done, left.start + 1);
-            match work {
-                Work::Check(obligation) => checks.push(obligation.clone()),
-                Work::Postponement(_) => {}
+            match &deferrals.queue[position].0 {
+                Work::Check(it, _) if deferrals.is_withdrawn(position) => {
+                    if outlasts_withdrawal(it) {
+                        deferrals.push(Work::Check(it.clone(), None));
+                    }
+                }
+                Work::Check(obligation, _) => checks.push(obligation.clone()),
+                Work::Withdrawal(..) => {}
                 Work::Firing(firing) => return Some(DueWork::Firing(Firing::clone(firing))),
             }
         }

@@ -79,25 +79,22 @@ impl CatalogSession {
             }
             return self.close_definition(transaction, object).await;
         }
-        let hold = async |lock, mode| transaction.hold_table_lock(lock, mode, waits).await;
         let is_everyone = match excluded {
             Excluded::OtherDdl => false,
             Excluded::Writers | Excluded::RowLockers => self.last_seen().table(object).is_none(),
             Excluded::Everyone => true,
         };
-        if is_everyone {
-            hold(object.table_lock(), TableLockMode::Exclusive).await?;
-        } else {
-            hold(object.table_lock(), TableLockMode::Shared).await?;
-            // A row locker that it waits for may go on to write, and a writer needs no second lock to lock rows.
-            if excluded >= Excluded::RowLockers {
-                hold(object.row_lockers_lock(), TableLockMode::Exclusive).await?;
-            }
-            if excluded >= Excluded::Writers {
-                hold(object.writers_lock(), TableLockMode::Exclusive).await?;
-            }
+        let for_users = if is_everyone { TableLockMode::Exclusive } else { TableLockMode::Shared };
+        let mut all = vec![(object.table_lock(), for_users)];
+        // A row locker that it waits for may go on to write, and a writer needs no second lock to lock rows.
+        if excluded >= Excluded::RowLockers && !is_everyone {
+            all.push((object.row_lockers_lock(), TableLockMode::Exclusive));
         }
-        hold(object.definition_lock(), TableLockMode::Exclusive).await?;
+        if excluded >= Excluded::Writers && !is_everyone {
+            all.push((object.writers_lock(), TableLockMode::Exclusive));
+        }
+        all.push((object.definition_lock(), TableLockMode::Exclusive));
+        Box::pin(transaction.hold_table_locks(&all, waits)).await?;
         self.current().await
     }
 

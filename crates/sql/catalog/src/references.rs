@@ -368,15 +368,7 @@ impl CatalogSession {
         if obligation.cause == Cause::KeyGivenUp {
             return Ok(None);
         }
-        let mut entries =
-            transaction.latest_view().scan(at.tree, KeyRange::with_prefix(at.key), false);
-        let mut count = 0;
-        while count < 2
-            && let Some(batch) = entries.next_batch(2).await?
-        {
-            count += batch.len();
-        }
-        if count < 2 {
+        if !has_duplicates(transaction, &at).await? {
             return Ok(None);
         }
         let (name, columns) = (&index.name, index.part_texts(table));
@@ -426,6 +418,33 @@ impl CatalogSession {
                 link.key().still_referenced(&catalog, &link.child, reference, context),
             ),
         }))
+    }
+}
+
+async fn has_duplicates(transaction: &Transaction, at: &RowKey) -> Result<bool> {
+    let range = KeyRange::with_prefix(at.key.clone());
+    let (mut entries, mut count) = (transaction.latest_view().scan(at.tree, range, false), 0);
+    while count < 2
+        && let Some(batch) = entries.next_batch(2).await?
+    {
+        count += batch.len();
+    }
+    Ok(count >= 2)
+}
+
+impl Index {
+    /// For a key of a deferrable UNIQUE constraint that a row has just taken. If no other row has it, this locks it, and
+    /// says that it needs no check: any later taker's will do. It never waits.
+    pub async fn lock_if_free(&self, transaction: &Transaction, values: &[Value]) -> Result<bool> {
+        let at = RowKey { tree: self.tree, key: self.key_from(values) };
+        let locked =
+            transaction.latest_view().lock(&at, LockMode::Update, WaitPolicy::Skip).await?;
+        let Some(Locked { lock, .. }) = locked else { return Ok(false) };
+        let is_free = !has_duplicates(transaction, &at).await?;
+        if !is_free {
+            transaction.end_use(&at, lock).await?;
+        }
+        Ok(is_free)
     }
 }
 

@@ -19,6 +19,11 @@ fn a_locked_row_is_logged_as_edits() {
 }
 
 #[test]
+fn a_recall_meets_a_commit_amid_its_claims() {
+    assert_reached("waived_claim_is_made_after_all", |seed| Shape::draw(seed, None));
+}
+
+#[test]
 fn a_handover_meets_an_eviction() {
     assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
 }

@@ -105,7 +105,10 @@ impl Cause {
             | Request::KeepMarks(_)
             | Request::Assist(_)
             | Request::Spill { .. } => Cause::Lock,
-            Request::TableLock { .. } | Request::Reopen(_) => Cause::TableLock,
+            Request::TableLock { .. }
+            | Request::Reopen(_)
+            | Request::Leave(_)
+            | Request::Intend(_) => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
             Request::DrawEarly(_) | Request::DiscardDraw | Request::Sequence(..) => Cause::Sequence,
         }

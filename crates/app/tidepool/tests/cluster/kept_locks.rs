@@ -112,3 +112,18 @@ fn a_later_write_hides_no_half_of_an_awaited_transfer_from_a_key_share() {
         assert_eq!(answer.join().unwrap().unwrap().get::<_, i64>(0), 300);
     });
 }
+
+#[test]
+fn a_taker_that_fetches_in_parts_gets_no_row_from_after_its_beginning() {
+    let cluster = start("--nodes 2 --threads 1");
+    let mut other = cluster.connect(0);
+    let mut taker = RawClient::log_in(cluster.port(1), "tidepool", PASSWORD).unwrap();
+    other
+        .batch_execute("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
+        .unwrap();
+    taker.query("BEGIN; TABLE jobs").lines();
+    taker.parse("", "SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED");
+    assert_eq!(taker.bind("jobs", "", &[]).execute("jobs", 1).sync().lines()[0], "(1)");
+    other.batch_execute("INSERT INTO jobs VALUES (2)").unwrap();
+    assert_eq!(taker.execute("jobs", 1).sync().lines(), ["SELECT 0"]);
+}

@@ -148,3 +148,32 @@ fn a_twin_that_moves_too_does_not_pass_for_the_awaited_row() {
         assert_eq!(waiter.lines(), ["ERROR 40001"], "{takeover}");
     }
 }
+
+#[test]
+fn a_twin_that_takes_over_both_keys_and_moves_on_does_not_pass_for_the_awaited_row() {
+    let cluster = start("--nodes 2 --threads 1");
+    let [mut holder, mut waiter, mut mover] = [0, 1, 0].map(|node| connect(&cluster, node));
+    let tables = "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, balance int);
+        INSERT INTO t VALUES (0, 'a', 0), (1, 'x', 0), (2, 'y', 0)";
+    holder.query(tables).lines();
+    let takeover = [
+        "id = 11, code = 'old' WHERE id = 1",
+        "id = 1, code = 'x' WHERE id = 2",
+        "id = 12 WHERE id = 1",
+    ];
+    // The moves of an earlier round come before the waiter's snapshot, and must not count.
+    for (changes, answer) in
+        [(&takeover[2..], "UPDATE 2"), (&takeover[2..], "UPDATE 2"), (&takeover[..], "ERROR 40001")]
+    {
+        mover.query("UPDATE t SET id = 1 WHERE code = 'x'").lines();
+        holder.query("BEGIN; SELECT FROM t WHERE id = 0 FOR UPDATE").lines();
+        waiter.query("UPDATE t SET balance = 2 * balance WHERE code IN ('a', 'x')").send();
+        await_waiters(&mut mover, 1);
+        for change in changes {
+            assert_eq!(mover.query(&format!("UPDATE t SET {change}")).lines(), ["UPDATE 1"]);
+        }
+        holder.query("COMMIT").lines();
+        assert_eq!(waiter.lines(), [answer]);
+        await_waiters(&mut mover, 0);
+    }
+}

@@ -6,8 +6,40 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tidepool_base::TransactionId;
-use tidepool_cache::Wait;
+use tidepool_cache::{Ticket, Wait};
+use tidepool_protocol::{TableLock, TableLockMode};
+
+/// What a transaction that waits for a table lock is after.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intention {
+    pub wanted: Vec<(TableLock, TableLockMode)>,
+    /// What it would still hold if it began again. `None` if it can't.
+    pub kept: Option<Vec<(TableLock, TableLockMode)>>,
+}
+
+impl Intention {
+    /// Whether it is in the other's way only because it asked first.
+    fn may_give_way_to(&self, other: &Intention) -> bool {
+        let is_in_the_way = |&(lock, mode): &(TableLock, TableLockMode)| {
+            let mut wanted = other.wanted.iter();
+            wanted.any(|it| it.0 == lock && [mode, it.1].contains(&TableLockMode::Exclusive))
+        };
+        self.wanted.iter().any(is_in_the_way)
+            && self.kept.as_ref().is_some_and(|kept| !kept.iter().any(is_in_the_way))
+    }
+}
+
+/// What a waiter must do to end a cycle. The first two are how PostgreSQL reorders a lock's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// It only queues behind a closer, which is itself still waiting with this ticket.
+    GoAhead(Ticket),
+    /// It is such a closer, and lets go of what it has got so far.
+    GiveWay,
+    Fail,
+}
 
 /// A client that is stuck in one of its transactions can't release the locks of its others, so a
 /// wait for any is also a wait for all its companions, and for theirs.
@@ -30,9 +62,28 @@ pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, Tran
     }
 }
 
-/// One wait from each cycle: the youngest, which is the one that closed it. But if one only queues behind
-/// a closer that is itself still waiting, it is that one, which alone keeps its `behind`. No one need fail then.
-pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
+/// If someone must fail it is the youngest wait, which is the one that closed the cycle.
+fn remedy(cycle: &[Wait], intentions: &BTreeMap<TransactionId, Intention>) -> (usize, Remedy) {
+    let (places, next) = (|| 0..cycle.len(), |place: usize| (place + 1) % cycle.len());
+    let may_pass = |&place: &usize| {
+        let pair = intentions.get(&cycle[place].blocker).zip(intentions.get(&cycle[place].waiter));
+        pair.is_some_and(|(blocker, waiter)| blocker.may_give_way_to(waiter))
+    };
+    if let Some(place) = places().find(|&it| cycle[it].behind == Some(cycle[next(it)].ticket)) {
+        (place, Remedy::GoAhead(cycle[next(place)].ticket))
+    } else if let Some(place) = places().find(may_pass) {
+        (next(place), Remedy::GiveWay)
+    } else {
+        (places().min_by_key(|&it| cycle[it].age).expect("a cycle has a wait"), Remedy::Fail)
+    }
+}
+
+/// One wait from each cycle.
+pub fn victims(
+    previous: &[Wait],
+    current: &[Wait],
+    intentions: &BTreeMap<TransactionId, Intention>,
+) -> Vec<(Wait, Remedy)> {
     let identity = |wait: &Wait| (wait.waiter, wait.ticket, wait.blocker);
     let lasting: BTreeSet<_> = previous.iter().map(identity).collect();
     let mut unexplored = BTreeMap::<TransactionId, Vec<Wait>>::new();
@@ -56,14 +107,10 @@ pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
             };
             path.push(wait);
             if let Some(first) = path.iter().position(|step| step.waiter == wait.blocker) {
-                let next = |index: usize| path.get(index + 1).unwrap_or(&path[first]);
-                let queued =
-                    (first..path.len()).find(|&it| path[it].behind == Some(next(it).ticket));
-                let youngest = queued.or((first..path.len()).min_by_key(|&index| path[index].age));
-                let youngest = youngest.expect("a cycle has a wait");
-                victims.push(Wait { behind: queued.and(path[youngest].behind), ..path[youngest] });
-                unexplored.remove(&path[youngest].waiter);
-                path.truncate(youngest);
+                let (place, remedy) = remedy(&path[first..], intentions);
+                victims.push((path[first + place], remedy));
+                unexplored.remove(&path[first + place].waiter);
+                path.truncate(first + place);
             }
         }
     }
@@ -73,7 +120,6 @@ pub fn victims(previous: &[Wait], current: &[Wait]) -> Vec<Wait> {
 #[cfg(test)]
 mod tests {
     use tidepool_base::Incarnation;
-    use tidepool_cache::Ticket;
 
     use super::*;
 
@@ -91,7 +137,10 @@ mod tests {
     }
 
     fn victim_numbers(previous: &[Wait], current: &[Wait]) -> Vec<u64> {
-        victims(previous, current).iter().map(|wait| wait.waiter.number).collect()
+        victims(previous, current, &BTreeMap::new())
+            .iter()
+            .map(|(wait, _)| wait.waiter.number)
+            .collect()
     }
 
     #[test]
@@ -102,11 +151,15 @@ mod tests {
 
     #[test]
     fn one_who_only_queues_behind_a_waiting_closer_is_chosen_to_go_ahead() {
-        for (behind, expected) in [(Ticket(1), (1, Some(Ticket(1)))), (Ticket(7), (2, None))] {
+        for (behind, expected) in
+            [(Ticket(1), (1, Remedy::GoAhead(Ticket(1)))), (Ticket(7), (2, Remedy::Fail))]
+        {
             let mut cycle = waits(&[(1, 2, 9), (2, 3, 3), (3, 1, 7)]);
             cycle[0].behind = Some(behind);
-            let [chosen] = victims(&cycle, &cycle)[..] else { panic!("there is one cycle") };
-            assert_eq!((chosen.waiter.number, chosen.behind), expected);
+            let [(chosen, remedy)] = victims(&cycle, &cycle, &BTreeMap::new())[..] else {
+                panic!("there is one cycle")
+            };
+            assert_eq!((chosen.waiter.number, remedy), expected);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What one shard, the coordinator, does for all: timestamps, sequences, chained commits, the watermark, and deadlocks.
 
-mod deadlock;
+pub(crate) mod deadlock;
 mod numbers;
 mod passed;
 mod rounds;

@@ -20,6 +20,7 @@ use tidepool_base::{Incarnation, Moment, Timestamp, mark, planted};
 use tidepool_cache::Wait;
 
 use crate::coordinator::deadlock;
+use crate::coordinator::deadlock::Remedy;
 use crate::services::Services;
 use crate::transport::message::{Message, Report, Round, TableLockMessage};
 
@@ -102,15 +103,20 @@ impl Rounds {
         all.giving_back.sort_unstable();
         all.waits.retain(|wait| all.giving_back.binary_search(&wait.waiter).is_err());
         deadlock::extend_to_companions(&mut all.waits, &all.companions);
-        let victims = deadlock::victims(&self.previous_waits, &all.waits);
+        let intentions = all.intentions.into_iter().collect();
+        let victims = deadlock::victims(&self.previous_waits, &all.waits, &intentions);
         self.previous_waits = all.waits;
-        for Wait { waiter, ticket, blocker, behind, .. } in victims {
-            let Some(ticket) = behind else {
-                shard.send(waiter.node, Message::Victim { transaction: waiter.number, ticket });
-                continue;
-            };
-            let admit = TableLockMessage::Admit { closer: blocker.number, ticket, waiter };
-            shard.send(blocker.node, Message::TableLock(admit));
+        for (Wait { waiter, ticket, blocker, .. }, remedy) in victims {
+            match remedy {
+                Remedy::GoAhead(ticket) => {
+                    let admit = TableLockMessage::Admit { closer: blocker.number, ticket, waiter };
+                    shard.send(blocker.node, Message::TableLock(admit));
+                }
+                Remedy::GiveWay | Remedy::Fail => {
+                    let (transaction, gives_way) = (waiter.number, remedy == Remedy::GiveWay);
+                    shard.send(waiter.node, Message::Victim { transaction, ticket, gives_way });
+                }
+            }
         }
     }
 }

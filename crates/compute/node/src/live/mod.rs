@@ -153,8 +153,8 @@ impl LiveShard {
             Message::TableLock(message) => {
                 transactions.handle_table_lock_message(shard, from, message)
             }
-            Message::Victim { transaction, ticket } => {
-                transactions.with(transaction, |it| it.handle_victim(shard, ticket))
+            Message::Victim { transaction, ticket, gives_way } => {
+                transactions.with(transaction, |it| it.handle_victim(shard, ticket, gives_way))
             }
             Message::Prompt => {}
             Message::Replay(entries) => recovery.replay.take_on(entries),

@@ -286,6 +286,25 @@ impl Acquisition {
         })
     }
 
+    /// Whether an insert has come to a key that has a row. A wait for a later key would be in vain, and hold that row.
+    fn has_taken_key(&self) -> bool {
+        self.items[..self.done].iter().any(|item| {
+            matches!(item.want.premise, Premise::FetchUnlessTaken)
+                && matches!(
+                    item.state,
+                    State::Granted { fetched: Some(LockedRow { row: Some(_), .. }), .. }
+                )
+        })
+    }
+
+    /// The one whose key it is for.
+    pub fn table_lock(&self) -> Option<TableLock> {
+        match self.purpose {
+            Purpose::Close { table_lock, .. } => Some(table_lock),
+            _ => None,
+        }
+    }
+
     pub fn is_giving_back(&self) -> bool {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
             && !planted!(deadlock_through_slow_release)
@@ -296,7 +315,8 @@ impl Acquisition {
         if !matches!(self.purpose, Purpose::Commit(_)) {
             return;
         }
-        for (index, item) in self.items.iter_mut().enumerate() {
+        let reviewed = if planted!(recall_misses_late_claims) { 128 } else { usize::MAX };
+        for (index, item) in self.items.iter_mut().enumerate().take(reviewed) {
             if item.is_waived() && !shard.cache.may_waive(item.row.tree) {
                 mark!(waived_claim_is_made_after_all);
                 (item.state, self.done) = (State::Unasked, self.done.min(index));
@@ -716,7 +736,9 @@ impl Transaction {
         *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
         let (done, count) = (*done, items.len());
         let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
-        if done < count && acquisition.has_absent_row() {
+        if done < count && acquisition.has_absent_row()
+            || busy.is_some() && acquisition.has_taken_key()
+        {
             acquisition.refuse();
         }
         if let Purpose::Commit(Commit { schema: Some(premise), .. }) = &acquisition.purpose

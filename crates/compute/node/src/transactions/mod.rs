@@ -123,6 +123,8 @@ pub struct Transaction {
     pub pinned_marks: Option<(Timestamp, Moment)>,
     pub entered: SmallVec<[TableLock; 4]>,
     pub closed: Vec<TableLock>,
+    /// See [`Request::Intend`].
+    intention: Option<Box<crate::coordinator::deadlock::Intention>>,
     /// Another transaction of the same client.
     pub companion: Option<TransactionId>,
     /// It is a batch of its companion: see [`Request::Spill`].
@@ -171,6 +173,7 @@ impl Transaction {
             pinned_marks: None,
             entered: SmallVec::new(),
             closed: Vec::new(),
+            intention: None,
             companion: None,
             writes_intents: false,
             is_worker: false,
@@ -296,6 +299,8 @@ impl Transaction {
                 self.start_table_lock(shard, table_lock, mode, wait)
             }
             Request::Reopen(table_lock) => self.reopen_table_lock(shard, table_lock),
+            Request::Leave(table_lock) => self.leave_table_lock(shard, table_lock),
+            Request::Intend(wanted) => self.intend(shard, wanted),
             Request::Holdings => self.reply(shard, Ok(Reply::Holdings(self.holdings().into()))),
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
@@ -485,14 +490,16 @@ impl Transaction {
         self.leave_table_locks(shard);
     }
 
-    pub fn handle_victim(&mut self, shard: &mut Services, ticket: Ticket) {
+    pub fn handle_victim(&mut self, shard: &mut Services, ticket: Ticket, gives_way: bool) {
         let is_still_waiting = match &self.work {
             Work::Acquiring(acquisition) => acquisition.is_waiting_with(ticket),
             Work::Entering { ticket: waiting, .. } => *waiting == ticket,
             Work::Closing(closing) => closing.ticket == ticket,
             _ => false,
         };
-        if is_still_waiting && !planted!(no_deadlock_detection) {
+        if is_still_waiting && gives_way {
+            self.interrupt(shard, EngineError::WouldWait);
+        } else if is_still_waiting && !planted!(no_deadlock_detection) {
             shard.metrics.deadlocks += 1;
             self.interrupt(shard, EngineError::Deadlock);
         }

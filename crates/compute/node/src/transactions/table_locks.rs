@@ -9,6 +9,7 @@ use tidepool_protocol::{
     EngineError, LockMode, Premise, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
 };
 
+use crate::coordinator::deadlock::Intention;
 use crate::services::Services;
 use crate::table_locks::TableLocks;
 use crate::transactions::acquire::{Item, Purpose};
@@ -86,6 +87,27 @@ impl Transaction {
                 _ => None,
             },
         }
+    }
+
+    pub fn intend(&mut self, shard: &mut Services, wanted: Vec<(TableLock, TableLockMode)>) {
+        let entered = self.entered.iter().map(|&it| (it, TableLockMode::Shared));
+        let held = entered.chain(self.closed.iter().map(|&it| (it, TableLockMode::Exclusive)));
+        self.intention = Some(Box::new(Intention { wanted, kept: Some(held.collect()) }));
+        self.reply(shard, Ok(Reply::Noted));
+    }
+
+    /// If it is waiting for a table lock.
+    pub fn present_intention(&self) -> Option<Intention> {
+        let awaited = match &self.work {
+            Work::Entering { table_lock, .. } => (*table_lock, TableLockMode::Shared),
+            Work::Closing(it) if it.grant.is_some() => (it.table_lock, TableLockMode::Exclusive),
+            Work::Acquiring(it) => (it.table_lock()?, TableLockMode::Exclusive),
+            _ => return None,
+        };
+        let is_closer = awaited.1 == TableLockMode::Exclusive;
+        let stated =
+            self.intention.as_deref().filter(|it| is_closer && it.wanted.contains(&awaited));
+        Some(stated.cloned().unwrap_or_else(|| Intention { wanted: vec![awaited], kept: None }))
     }
 
     /// Returns whether it is inside.
@@ -264,6 +286,12 @@ impl Transaction {
             let open = TableLockMessage::Open { closer, table_lock: None, wants_answer };
             shard.broadcast(Message::TableLock(open));
         }
+    }
+
+    pub fn leave_table_lock(&mut self, shard: &mut Services, table_lock: TableLock) {
+        self.entered.retain(|entered| *entered != table_lock);
+        self.release_closers(shard, Some(table_lock));
+        self.reply(shard, Ok(Reply::Unlocked));
     }
 
     pub fn leave_table_locks(&mut self, shard: &mut Services) {

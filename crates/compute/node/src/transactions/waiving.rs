@@ -4,7 +4,7 @@
 //! may be waiting for the reader's own locks. If it comes earlier, the commit makes its claims after all.
 
 use smallvec::SmallVec;
-use tidepool_base::{PageId, TreeId};
+use tidepool_base::{PageId, TreeId, planted};
 use tidepool_protocol::Commit;
 
 use crate::services::Services;
@@ -45,7 +45,8 @@ impl Transaction {
 /// For a commit that has just got its last lock: the trees whose recall waits for it from now on.
 pub fn rely_on_waivers(shard: &Services, claims: &[Item]) -> SmallVec<[TreeId; 2]> {
     let trees = claims.iter().filter(|it| it.is_waived()).map(|it| it.row.tree);
-    trees.inspect(|&tree| assert!(shard.cache.may_waive(tree), "it was recalled")).collect()
+    let stands = |tree| shard.cache.may_waive(tree) || planted!(recall_misses_late_claims);
+    trees.inspect(|&tree| assert!(stands(tree), "it was recalled")).collect()
 }
 
 /// For the same commit. Later ones may waive their claims on the leaves that have answered it.

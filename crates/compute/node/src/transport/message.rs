@@ -10,6 +10,7 @@ use tidepool_cache::{
 };
 use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
+use crate::coordinator::deadlock::Intention;
 use crate::transactions::drawn_keys::KeyCall;
 use crate::wal::EncodedWrites;
 
@@ -61,6 +62,8 @@ pub enum Message {
     Victim {
         transaction: u64,
         ticket: Ticket,
+        /// It need only begin its [`Intention`] again.
+        gives_way: bool,
     },
 
     /// A node's first message in an epoch, so that no shard ever gets a message from an epoch that it
@@ -329,6 +332,8 @@ pub struct Report {
     /// Transactions that wait for one lock while others are still on their way back. A cycle
     /// through one of these may be about to open by itself.
     pub giving_back: Vec<TransactionId>,
+    /// Of those that wait for table locks.
+    pub intentions: Vec<(TransactionId, Intention)>,
     /// Pairs of transactions that have one client.
     pub companions: Vec<(TransactionId, TransactionId)>,
     pub waivers: WaiverVotes,
@@ -345,6 +350,7 @@ impl Report {
         self.has_pages |= other.has_pages;
         self.waits.extend(other.waits);
         self.giving_back.extend(other.giving_back);
+        self.intentions.extend(other.intentions);
         self.companions.extend(other.companions);
         self.waivers.merge(other.waivers);
         self

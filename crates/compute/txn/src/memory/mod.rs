@@ -439,9 +439,12 @@ impl Database {
                 entered.map_err(|stop| if *wait { stop } else { or_fail(stop) })?;
                 Reply::Entered(self.schema_version)
             }
-            Request::Reopen(table_lock) => {
-                let closed = (*table_lock, TableLockMode::Exclusive);
-                self.open(id).table_locks.retain(|held| *held != closed);
+            Request::Intend(_) => Reply::Noted,
+            Request::Reopen(table_lock) | Request::Leave(table_lock) => {
+                let was_closed = matches!(request, Request::Reopen(_));
+                let mode =
+                    if was_closed { TableLockMode::Exclusive } else { TableLockMode::Shared };
+                self.open(id).table_locks.retain(|held| *held != (*table_lock, mode));
                 self.wake_all(id);
                 Reply::Unlocked
             }

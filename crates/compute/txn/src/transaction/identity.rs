@@ -54,7 +54,16 @@ impl Transaction {
             && ![RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED].into_iter().any(is_marked)
     }
 
-    /// For such a row that it has just moved to this key.
+    /// For a row with unique keys that it has just moved from this key.
+    pub async fn note_move(&self, row: &RowKey) -> Result<()> {
+        let written = self.last_written(RowKey::LAST_MOVES.map(|it| row.marked(it)).into()).await?;
+        let older = RowKey::LAST_MOVES[usize::from(written[1] < written[0])];
+        let buffer = &mut self.state().buffer;
+        buffer.mark(buffer.position(row).expect("it was just deleted"), older);
+        Ok(())
+    }
+
+    /// For a row that has kept its unique keys, and that it has just moved to this key.
     pub fn note_arrival(&self, row: &RowKey) {
         let buffer = &mut self.state().buffer;
         buffer.mark(buffer.position(row).expect("it was just written"), RowKey::ARRIVED);
@@ -96,10 +105,15 @@ impl View {
     pub async fn has_moved_to(&self, from: &RowKey, to: &RowKey) -> Result<bool> {
         let move_marks = [from.marked(RowKey::MOVED), to.marked(RowKey::ARRIVED)];
         let others = [RowKey::DELETED, RowKey::RENAMED].map(|it| [from.marked(it), to.marked(it)]);
-        let marks = [&move_marks[..], others.as_flattened(), &[to.marked(RowKey::MOVED)]].concat();
+        let last_moves = RowKey::LAST_MOVES.map(|it| from.marked(it));
+        let marks =
+            [&move_marks[..], &last_moves, others.as_flattened(), &[to.marked(RowKey::MOVED)]];
         let snapshot = self.snapshot().await?;
-        let written = self.transaction().last_written(marks).await?;
-        Ok(written[0] == written[1] && written[2..].iter().all(|&at| at <= snapshot))
+        let written = self.transaction().last_written(marks.concat()).await?;
+        let is_only_move = written[2].min(written[3]) <= snapshot;
+        Ok(written[0] == written[1]
+            && is_only_move
+            && written[4..].iter().all(|&at| at <= snapshot))
     }
 
     /// Whether a holder of FOR UPDATE has changed this locked row since the snapshot.

@@ -572,6 +572,11 @@ impl Transaction {
         if let Some(sequence) = expected {
             Box::pin(self.request_raw(Request::DrawEarly(sequence))).await?;
         }
+        let rest = match sequel {
+            Sequel::Lock(_) => None,
+            Sequel::Read => Some(Sequel::Read),
+            Sequel::Unknown => Some(Sequel::Unknown),
+        };
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
         let mode_of = |(_, mode, premise): &KeyLock| {
@@ -580,9 +585,13 @@ impl Transaction {
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
 
         let (is_wary, schema_version) = (self.state().is_wary(), self.0.engine.schema_version());
-        let reply = match is_wary {
-            true => Box::pin(self.acquire_warily(needs)).await,
-            false => self.request(Request::Acquire(needs)).await,
+        let guarded = self.state().first_guard_judged_late(&positions, &needs);
+        let reply = match guarded {
+            None if !is_wary => self.request(Request::Acquire(needs)).await,
+            Some(last) if !is_wary && rest.is_some() => {
+                Box::pin(self.acquire_through(needs, last)).await
+            }
+            _ => Box::pin(self.acquire_warily(needs)).await,
         };
         let answers = match reply {
             Ok(Reply::Locked(answers)) => answers,
@@ -593,7 +602,8 @@ impl Transaction {
             // lock.
             Err(_) => return Err(self.fail(EngineError::Rerun)),
         };
-        assert_eq!(answers.len(), positions.len());
+        let rest = rest.filter(|_| answers.len() < positions.len());
+        assert!(rest.is_some() || answers.len() == positions.len());
 
         let mut all_hold = true;
         for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
@@ -630,7 +640,10 @@ impl Transaction {
         if has_forecast && !had_premise && self.0.engine.schema_version() != schema_version {
             self.leave_chains().await?;
         }
-        Ok(true)
+        match rest {
+            Some(sequel) => Box::pin(self.lock_assumed(sequel)).await,
+            None => Ok(true),
+        }
     }
 }
 

@@ -102,6 +102,8 @@ impl Transaction {
             Request::Unlock(_)
                 | Request::Weaken(_)
                 | Request::Reopen(_)
+                | Request::Leave(_)
+                | Request::Intend(_)
                 | Request::Unfollow
                 | Request::Accompany(_)
         );

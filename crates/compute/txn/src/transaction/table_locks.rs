@@ -3,7 +3,10 @@
 use smallvec::SmallVec;
 
 use super::{Result, Source, Transaction};
-use crate::{Reply, Request, SchemaVersion, TableLock, TableLockMode};
+use crate::{EngineError, Reply, Request, SchemaVersion, TableLock, TableLockMode};
+
+/// After so many, a cycle of waits costs someone its transaction after all.
+const MOST_TURNS_GIVEN: usize = 16;
 
 #[derive(Default)]
 pub(super) struct TableLocks(SmallVec<[(TableLock, TableLockMode); 4]>);
@@ -17,6 +20,10 @@ impl TableLocks {
     /// For a delegate, whose leader holds these.
     pub fn borrow(&mut self, locks: Vec<TableLock>) {
         self.0.extend(locks.into_iter().map(|lock| (lock, TableLockMode::Shared)));
+    }
+
+    fn include(&self, table_lock: TableLock, mode: TableLockMode) -> bool {
+        [mode, TableLockMode::Exclusive].iter().any(|&it| self.0.contains(&(table_lock, it)))
     }
 
     pub fn has_closed(&self) -> bool {
@@ -57,10 +64,7 @@ impl Transaction {
         if mode != TableLockMode::Shared {
             self.observe(Source::Anything).await?;
         }
-        let suffices = |held: &(TableLock, TableLockMode)| {
-            held.0 == table_lock && (held.1 == mode || held.1 == TableLockMode::Exclusive)
-        };
-        if self.usable_state()?.table_locks.0.iter().any(suffices) {
+        if self.usable_state()?.table_locks.include(table_lock, mode) {
             return Ok(self.0.engine.schema_version());
         }
         match self.request(Request::TableLock { table_lock, mode, wait }).await? {
@@ -82,10 +86,44 @@ impl Transaction {
         }
     }
 
+    /// Takes table locks that together make one of PostgreSQL's. Until it has them all, one whom it waits for may go first.
+    pub async fn hold_table_locks(
+        &self,
+        all: &[(TableLock, TableLockMode)],
+        wait: bool,
+    ) -> Result<()> {
+        self.observe(Source::Anything).await?;
+        let is_held = |&(lock, mode): &_| self.state().table_locks.include(lock, mode);
+        let wanted = Vec::from_iter(all.iter().copied().filter(|it| !is_held(it)));
+        let take_all = async || {
+            for &(table_lock, mode) in &wanted {
+                self.hold_table_lock(table_lock, mode, wait).await?;
+            }
+            Ok(())
+        };
+        for _ in 0..if wait && !wanted.is_empty() { MOST_TURNS_GIVEN } else { 0 } {
+            self.request(Request::Intend(wanted.clone())).await?;
+            let outcome = take_all().await;
+            let withdrawn = self.request(Request::Intend(Vec::new())).await;
+            if outcome != Err(EngineError::WouldWait) {
+                return outcome.and(withdrawn.map(drop));
+            }
+            for &(table_lock, mode) in wanted.iter().rev().filter(|it| is_held(it)) {
+                self.give_back_table_lock(table_lock, mode).await?;
+            }
+        }
+        take_all().await
+    }
+
     /// Gives back a table lock that it has closed, and under which it has changed nothing.
     pub async fn reopen(&self, table_lock: TableLock) -> Result<()> {
-        self.request(Request::Reopen(table_lock)).await?;
-        self.state().table_locks.0.retain(|held| *held != (table_lock, TableLockMode::Exclusive));
+        self.give_back_table_lock(table_lock, TableLockMode::Exclusive).await
+    }
+
+    async fn give_back_table_lock(&self, table_lock: TableLock, mode: TableLockMode) -> Result<()> {
+        let request = if mode == TableLockMode::Shared { Request::Leave } else { Request::Reopen };
+        self.request(request(table_lock)).await?;
+        self.state().table_locks.0.retain(|held| *held != (table_lock, mode));
         Ok(())
     }
 

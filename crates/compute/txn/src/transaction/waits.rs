@@ -6,8 +6,8 @@
 //!
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
-use super::Transaction;
-use crate::{KeyLock, LockedRow, Premise, Reply, Request};
+use super::{Result, State, Transaction};
+use crate::{EngineError, KeyLock, LockedRow, Premise, Reply, Request};
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -19,7 +19,35 @@ pub(super) struct Waits {
     joins_crowd: bool,
 }
 
+impl State {
+    /// An increment that becomes a lock is judged here, once all the request's locks have come. This finds the first
+    /// that has another lock after it.
+    pub(super) fn first_guard_judged_late(
+        &self,
+        positions: &[usize],
+        needs: &[KeyLock],
+    ) -> Option<usize> {
+        positions.iter().zip(needs.split_last()?.1).position(|(&position, (.., asked))| {
+            let assumed = &self.buffer.slots()[position].premise;
+            matches!(assumed, Some(Premise::Allows { increment, .. }) if !increment.guards.is_empty())
+                && !matches!(asked, Premise::Allows { .. })
+        })
+    }
+}
+
 impl Transaction {
+    /// Takes all the locks if none is busy, and else only those through the `last`.
+    pub(super) async fn acquire_through(&self, needs: Vec<KeyLock>, last: usize) -> Result<Reply> {
+        let first_ones = needs[..=last].to_vec();
+        if self.joins_crowd(&needs) {
+            return self.request(Request::Acquire(needs)).await;
+        }
+        match self.request(Request::TryAcquire(needs)).await {
+            Err(EngineError::WouldWait) => self.request(Request::Acquire(first_ones)).await,
+            reply => reply,
+        }
+    }
+
     pub(super) fn joins_crowd(&self, needs: &[KeyLock]) -> bool {
         needs.iter().any(|(row, _, premise)| {
             matches!(premise, Premise::Successor { .. }) && self.0.engine.is_crowded(row)

@@ -308,6 +308,7 @@ pub(crate) async fn run_at_once(
     let operators = instance.operators();
     operators.run.parameters.extend(parameters.iter().map(Value::copied));
     (operators.run.shares_view, operators.run.is_read_in_part) = (false, most_rows < u64::MAX);
+    operators.run.first_fetch_rows = most_rows as usize;
     plan.guess_habit.iter().for_each(|habit| _ = view.guess(habit));
     operators.begin(view, host).await?;
     let _current = operators.run.view().make_current();

@@ -99,6 +99,11 @@ impl<'p> QueueScan<'p> {
         Ok(None)
     }
 
+    fn scan_ordinarily(&mut self, run: &mut Run<'p>) {
+        let ordinary = Cursor::hidden(self.node, |node, _| Box::new(TableScan::new(node)));
+        self.ordinary.insert(ordinary).open(run);
+    }
+
     fn row_key(&self, key: &[u8], entry: &[u8]) -> Result<RowKey> {
         let key = match self.scan.access.index {
             Some(_) => Index::table_key_of(key, entry)?,
@@ -135,12 +140,17 @@ impl<'p> Operator<'p> for QueueScan<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
         let may_lock_first = |tree| run.view().may_lock_first(tree);
         if run.shares_view || ![self.table(), tree_of(self.scan)].into_iter().all(may_lock_first) {
-            let ordinary = Cursor::hidden(self.node, |node, _| Box::new(TableScan::new(node)));
-            self.ordinary.insert(ordinary).open(run);
+            self.scan_ordinarily(run);
         }
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        // Only a snapshot keeps a later fetch from rows that have come since the first.
+        let outlasts_fetch =
+            run.is_read_in_part && !(1..=run.first_fetch_rows.max(1)).contains(&self.expected_rows);
+        if outlasts_fetch && self.ranges.is_none() && self.ordinary.is_none() {
+            self.scan_ordinarily(run);
+        }
         if let Some(ordinary) = &mut self.ordinary {
             return ordinary.next(run, host);
         }

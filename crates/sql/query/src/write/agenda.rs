@@ -18,6 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{Cause, Obligation};
+use tidepool_txn::RowKey;
 use tidepool_types::{Result, SqlError, Value};
 
 use super::TableLayout;
@@ -44,10 +45,8 @@ struct State {
     is_for_leader: bool,
 }
 
-pub(super) enum Deferred {
-    Check(Obligation),
-    /// See [`tidepool_catalog::CatalogSession::postpone`].
-    Postponement(Obligation),
+enum Deferred {
+    Check(Obligation, Option<Box<RowKey>>),
     Trigger(Arc<TableLayout>, Box<Queued>),
 }
 
@@ -122,7 +121,7 @@ impl Agenda {
             let deferrable =
                 keys.iter().find(|it| it.id == check.key).and_then(|it| it.deferrability());
             match check.cause != Cause::ParentRestricted && session.defers(check.key, deferrable) {
-                true => self.defer(Deferred::Check(check)),
+                true => self.defer(host, check, None),
                 false => self.add_check(check),
             }
         }
@@ -133,13 +132,13 @@ impl Agenda {
         self.0.borrow_mut().checks.push(obligation);
     }
 
-    pub(super) fn defer(&self, work: Deferred) {
+    pub(super) fn defer(&self, host: &dyn Host, check: Obligation, row: Option<&RowKey>) {
         let deferred = &mut self.0.borrow_mut().deferred;
-        match (deferred.last(), &work) {
-            (Some(Deferred::Check(last)), Deferred::Check(next))
-            | (Some(Deferred::Postponement(last)), Deferred::Postponement(next))
-                if last == next => {}
-            _ => deferred.push(work),
+        let row = row.filter(|_| host.catalog_session().has_room_for_row(deferred.len()));
+        if row.is_some()
+            || !matches!(deferred.last(), Some(Deferred::Check(last, None)) if *last == check)
+        {
+            deferred.push(Deferred::Check(check, row.cloned().map(Box::new)));
         }
     }
 
@@ -150,9 +149,10 @@ impl Agenda {
             host.transaction().breathe().await?;
             let session = host.catalog_session();
             match work {
-                Deferred::Check(check) if session.still_defers(check.key) => session.defer(check),
-                Deferred::Check(check) => self.add_check(check),
-                Deferred::Postponement(check) => session.postpone(check),
+                Deferred::Check(check, row) if session.still_defers(check.key) => {
+                    session.defer(check, row)
+                }
+                Deferred::Check(check, _) => self.add_check(check),
                 Deferred::Trigger(layout, call) => drop(layout.fire(host, *call).await?),
             }
         }

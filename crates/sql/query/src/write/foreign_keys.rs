@@ -7,10 +7,10 @@ use std::sync::Arc;
 use tidepool_catalog::{
     Cause, ForeignKey, Link, ObjectId, Obligation, Privileges, ReferentialAction, Table,
 };
-use tidepool_txn::LockMode;
+use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
-use super::agenda::Deferred;
+use super::writer::Version;
 use super::{Agenda, TableLayout, TableWriter};
 use crate::Acting;
 use crate::{Event, Host, RelationUse};
@@ -31,62 +31,34 @@ impl TableWriter {
     pub(super) fn note_consequences(
         &self,
         host: &dyn Host,
-        old: Option<&[Value]>,
-        new: Option<&[Value]>,
+        old: Option<Version>,
+        new: Option<Version>,
     ) {
         let layout = &*self.layout;
         if layout.table.ignores_foreign_keys || host.is_replica() {
             return;
         }
+        let (table, values) = (&layout.table, new.map(|it| it.values));
         if let Some(old) = old {
-            let is_due = |key: &ForeignKey| !self.is_moving || key.parent == layout.table.id;
-            self.note_orphans(host, layout, old, new, is_due);
-            // Only a trigger can tell when a check is made.
-            if host.catalog_session().has_firings() && !self.agenda.is_for_leader() {
-                self.postpone_checks_of(host, old);
-            }
+            let is_due = |key: &ForeignKey| !self.is_moving || key.parent == table.id;
+            self.note_orphans(host, layout, old.values, values, is_due);
         }
-        let is_kept = |columns: &[u16]| old.is_some_and(|old| is_same(old, new, columns));
-        let table = &layout.table;
-        for index in
-            table.indexes.iter().filter(|it| it.deferrable.is_some() && !is_kept(&it.reads))
-        {
-            let (columns, session) =
-                (index.plain_columns().unwrap_or_default(), host.catalog_session());
-            for (row, cause) in [(old, Cause::KeyGivenUp), (new, Cause::KeyTaken)] {
-                let key = row.map(|row| pick(row, &columns));
-                let Some(reference) =
-                    key.filter(|key| !(index.nulls_distinct && key.iter().any(Value::is_null)))
-                else {
-                    continue;
-                };
-                let obligation = Obligation { child: table.id, key: index.id, reference, cause };
-                match cause == Cause::KeyTaken && session.defers(index.id, index.deferrable) {
-                    true => self.agenda.defer(Deferred::Check(obligation)),
-                    false => self.agenda.add_check(obligation),
-                }
-            }
-        }
-        for key in table.foreign_keys.iter().filter(|key| !is_kept(&key.columns)) {
-            if let Some(reference) = new.and_then(|new| key.values_to_check(new)) {
-                let cause = Cause::ChildWritten;
+        for key in &table.foreign_keys {
+            let is_settled = old.is_some_and(|old| {
+                let was_unchecked =
+                    key.deferrable && host.catalog_session().withdraw_check(key.id, old.at);
+                !was_unchecked && is_same(old.values, values, &key.columns)
+            });
+            if let Some(new) = new.filter(|_| !is_settled)
+                && let Some(reference) = key.values_to_check(new.values)
+            {
+                let (child, cause) = (table.id, Cause::ChildWritten);
                 self.require(
                     host,
                     key,
-                    Obligation { child: table.id, key: key.id, reference, cause },
+                    Obligation { child, key: key.id, reference, cause },
+                    Some(new.at),
                 );
-            }
-        }
-    }
-
-    fn postpone_checks_of(&self, host: &dyn Host, old: &[Value]) {
-        let (table, cause) = (&self.layout.table, Cause::ChildWritten);
-        for key in &table.foreign_keys {
-            if host.catalog_session().defers(key.id, key.deferrability())
-                && let Some(reference) = key.values_to_check(old)
-            {
-                let check = Obligation { child: table.id, key: key.id, reference, cause };
-                self.agenda.defer(Deferred::Postponement(check));
             }
         }
     }
@@ -128,7 +100,7 @@ impl TableWriter {
             let orphaned =
                 Obligation { child: *child, key: key.id, reference, cause: Cause::ParentRemoved };
             match if new.is_some() { key.on_update } else { key.on_delete } {
-                ReferentialAction::NoAction => self.require(host, key, orphaned),
+                ReferentialAction::NoAction => self.require(host, key, orphaned, None),
                 ReferentialAction::Restrict => {
                     self.agenda.add_check(Obligation { cause: Cause::ParentRestricted, ..orphaned })
                 }
@@ -140,21 +112,27 @@ impl TableWriter {
         }
     }
 
-    fn require(&self, host: &dyn Host, key: &ForeignKey, obligation: Obligation) {
+    fn require(
+        &self,
+        host: &dyn Host,
+        key: &ForeignKey,
+        obligation: Obligation,
+        row: Option<&RowKey>,
+    ) {
         match host.catalog_session().defers(key.id, key.deferrability())
             && !self.agenda.is_for_leader()
         {
-            true => self.agenda.defer(Deferred::Check(obligation)),
+            true => self.agenda.defer(host, obligation, row),
             false => self.agenda.add_check(obligation),
         }
     }
 }
 
-fn is_same(old: &[Value], new: Option<&[Value]>, columns: &[u16]) -> bool {
+pub(super) fn is_same(old: &[Value], new: Option<&[Value]>, columns: &[u16]) -> bool {
     new.is_some_and(|new| columns.iter().all(|&at| old[usize::from(at)] == new[usize::from(at)]))
 }
 
-fn pick(row: &[Value], columns: &[u16]) -> Vec<Value> {
+pub(super) fn pick(row: &[Value], columns: &[u16]) -> Vec<Value> {
     columns.iter().map(|&at| row[usize::from(at)].clone()).collect()
 }
 

@@ -4,6 +4,7 @@ mod agenda;
 mod checks;
 mod collisions;
 mod confinement;
+mod deferrable_keys;
 mod duties;
 mod exclusion;
 mod foreign_keys;

@@ -39,6 +39,13 @@ pub struct TableWriter {
     pub(crate) agenda: Agenda,
 }
 
+/// A row before or after a write.
+#[derive(Clone, Copy)]
+pub(super) struct Version<'a> {
+    pub at: &'a RowKey,
+    pub values: &'a [Value],
+}
+
 impl TableWriter {
     /// For a statement that has no other writer.
     pub fn new(layout: Arc<TableLayout>) -> TableWriter {
@@ -245,8 +252,9 @@ impl TableWriter {
                 self.add_entry(host, index, entry, row).await?;
             }
         }
-        self.written(host, Event::Insert, None, Some(row)).await?;
-        Ok(key)
+        let at = RowKey { tree: table.tree, key };
+        self.written(host, Event::Insert, None, Some(Version { at: &at, values: row })).await?;
+        Ok(at.key)
     }
 
     /// The key of a row that `row` collides with in one of `arbiters`, where `None` is the primary
@@ -386,7 +394,7 @@ impl TableWriter {
                 let keeps_unique_keys = unique.peek().is_some()
                     && !unique.any(|index| index.reads.iter().any(differs))
                     && host.transaction().has_kept_unique_keys(&at);
-                Departure::Moved.write(host.transaction(), table, &at)?;
+                self.depart(host, &at, Departure::Moved).await?;
                 let key = Box::pin(self.claim_key(host, key, new)).await?;
                 if keeps_unique_keys {
                     host.transaction().note_arrival(&RowKey { tree: table.tree, key });
@@ -412,6 +420,9 @@ impl TableWriter {
                 Box::pin(self.move_entry(host, position, (&at, old), (new_key, new))).await?;
             }
         }
+        let moved = moved.map(|key| RowKey { tree: table.tree, key });
+        let old = Version { at: &at, values: old };
+        let new = Version { at: moved.as_ref().unwrap_or(&at), values: new };
         self.written(host, Event::Update, Some(old), Some(new)).await.map(|()| true)
     }
 
@@ -438,7 +449,7 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, step)).await?;
         }
-        departure.write(host.transaction(), &self.layout.table, &at)?;
+        self.depart(host, &at, departure).await?;
         let indexes = &self.layout.table.indexes;
         for index in (0..indexes.len()).filter(|&at| indexes[at].upkeep != Upkeep::Nothing) {
             if let Some(tree) = self.layout.table.indexes[index].reverse_tree {
@@ -449,7 +460,17 @@ impl TableWriter {
                 self.remove_entry(host, index, entry).await?;
             }
         }
+        let old = Version { at: &at, values: old };
         self.written(host, Event::Delete, Some(old), None).await.map(|()| true)
+    }
+
+    async fn depart(&self, host: &dyn Host, at: &RowKey, departure: Departure) -> Result<()> {
+        let table = &self.layout.table;
+        departure.write(host.transaction(), table, at)?;
+        if departure == Departure::Moved && table.indexes.iter().any(|index| index.unique) {
+            Box::pin(host.transaction().note_move(at)).await?;
+        }
+        Ok(())
     }
 
     /// For after a trigger or function has run, which could have written the row itself since `step`.
@@ -549,9 +570,10 @@ impl TableWriter {
         &mut self,
         host: &mut dyn Host,
         event: Event,
-        old: Option<&[Value]>,
-        new: Option<&[Value]>,
+        before: Option<Version<'_>>,
+        after: Option<Version<'_>>,
     ) -> Result<()> {
+        let [old, new] = [before, after].map(|version| version.map(|it| it.values));
         self.layout.check_replica_identity(event)?;
         let (transaction, table) = (host.transaction(), &self.layout.table);
         if let Some(followed) = host.catalog_session().followed(transaction, table).await? {
@@ -577,7 +599,10 @@ impl TableWriter {
         let (mut calls, queue) =
             (calls.into_iter(), |call| self.agenda.add_trigger(host, &self.layout, call));
         calls.by_ref().take(early).try_for_each(queue)?;
-        self.note_consequences(host, old, new);
+        if self.layout.table.indexes.iter().any(|index| index.deferrable.is_some()) {
+            Box::pin(self.note_deferrable_keys(host, before, after)).await?;
+        }
+        self.note_consequences(host, before, after);
         calls.try_for_each(queue)?;
         if self.agenda.has_many_checks() {
             Box::pin(self.agenda.shed_checks(host)).await?;

@@ -15,19 +15,24 @@ use crate::world::World;
 
 const MOST_ROUNDS_TO_WAIVE: usize = 40;
 const KEYS: usize = 3;
+/// More than the claims of any commit that waives some.
+const BATCH_ROWS: usize = 140;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Recall {
     AfterCommit,
     /// The commit waits for a row that the reader holds.
     AmidClaims,
+    /// The commit has a run of inserts that meets an older row, and so becomes a claim for each.
+    AmidBatch,
     /// The commit waits for the log, and a node begins to leave.
     ByEpoch,
 }
 
 impl Client {
     pub(super) async fn recall_in_every_way(&mut self) -> Result<(), Stop> {
-        for recall in [Recall::AfterCommit, Recall::AmidClaims, Recall::ByEpoch] {
+        for recall in [Recall::AfterCommit, Recall::AmidClaims, Recall::ByEpoch, Recall::AmidBatch]
+        {
             self.transact(async |transaction| transaction.recall_waiver(recall).await).await;
         }
         Ok(())
@@ -71,6 +76,18 @@ impl Transaction<'_> {
                 world.sleep(round).await;
                 self.read_all(tree).await?;
                 self.ask(Request::Unlock(vec![row])).await?;
+                commit
+            }
+            Recall::AmidBatch => {
+                let other_tree = self.new_tree()?;
+                let rows = (0..BATCH_ROWS).map(|it| self.client.workload.key(other_tree, &[it]));
+                let mut rows = Vec::from_iter(rows.chain([entry]));
+                world.join(&[self.client.write_blindly(me, [rows.remove(1)])]).await;
+                set_delay(millis(30));
+                let commit = self.client.write_blindly(writer, rows);
+                // Each wave of its claims takes one delay, and the recall may fall into any.
+                world.sleep(self.client.random.millis(20..=100)).await;
+                self.read_all(tree).await.inspect_err(|_| set_delay(Duration::ZERO))?;
                 commit
             }
             Recall::ByEpoch => {

@@ -95,9 +95,8 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
 fn may_postpone_checks(modify: &Modify, host: &dyn Host) -> bool {
     let session = host.catalog_session();
     let mut keys = modify.layouts().flat_map(|it| &it.table.foreign_keys);
-    session.has_firings()
-        && !matches!(modify.action, Action::Insert { conflict: None, .. })
-        && keys.any(|key| session.defers(key.id, key.deferrability()))
+    !matches!(modify.action, Action::Insert { conflict: None, .. })
+        && keys.any(|key| session.has_checks_of_rows(key.id))
 }
 
 pub fn suits_tables(modify: &Modify) -> bool {

@@ -149,7 +149,11 @@ impl Client {
         self.connection()?.end_copy().await;
         let failure = self.receive().await.failure;
         self.conclude(request, failure.as_ref());
-        failure.map_or(Ok(()), Err)
+        failure.map_or(Ok(()), Err)?;
+        // Adding zero keeps the planner from the primary key.
+        let ways = ["request", "request + 0"]
+            .map(|it| format!("parcels where {it} = $1 and line = {}", rows - 1));
+        self.read_back(request, &ways).await
     }
 
     /// While a domain has a validated check, no row breaks it.

@@ -4,6 +4,7 @@ mod batches;
 mod cards;
 mod locks;
 mod migrations;
+mod read_back;
 mod reports;
 mod rules;
 mod transfers;
@@ -170,6 +171,11 @@ impl Workload {
     /// Whether it is the tables that defer increments, and not the sessions.
     pub fn declares_increments(&self) -> bool {
         self.increments == "deferred" && self.accounts.is_multiple_of(2)
+    }
+
+    /// In the others, indexes go unread for long, and so their claims are waived.
+    pub fn reads_back(&self) -> bool {
+        self.accounts.is_multiple_of(3)
     }
 
     pub fn with_batches(self, random: &mut Random) -> Workload {

@@ -79,7 +79,15 @@ impl Client {
         let asked = self.now();
         let reply = self.commit(request, &rest).await;
         self.note_versions(request, &legs, asked, &reply);
-        reply.failure.map_or(Ok(()), Err)
+        reply.failure.map_or(Ok(()), Err)?;
+        let by_request = "transfers where request = $1".to_owned();
+        let mut ways =
+            vec![format!("transfers where id = (select id from {by_request})"), by_request];
+        let entered = legs.iter().filter(|_| has_entries);
+        ways.extend(
+            entered.map(|leg| format!("entries where account = {} and request = $1", leg.account)),
+        );
+        self.read_back(request, &ways).await
     }
 
     /// Now and then with no memory, so that the transaction spills its locks and writes as intents.
