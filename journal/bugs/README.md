@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 771: 744 fixed, 9 refused, 5 left, 13 no bug.
+Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -219,6 +219,8 @@ Of 771: 744 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A sequence went backwards after a cancelled draw](sequence-goes-back-after-a-cancelled-draw.md) | fixed |
 | wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
+| wrong | [A portal on the head of a queue returned a row from after its beginning](taker-fetches-a-later-row.md) | fixed |
+| wrong | [A twin that moved in a later commit passed for the awaited row](twin-moves-in-a-later-commit.md) | fixed |
 | wrong | [A twin passed for a row that had moved](twin-passes-for-a-moved-row.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
@@ -373,6 +375,7 @@ Of 771: 744 fixed, 9 refused, 5 left, 13 no bug.
 |---|---|---|
 | wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
 | wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
+| wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
@@ -579,6 +582,7 @@ Of 771: 744 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A row variable kept the columns from before a migration](row-variable-keeps-old-columns.md) | fixed |
 | wrong | [A virtual column kept the values of its old type](virtual-column-kept-its-rounding.md) | fixed |
 | stop | [After an upgrade, logins waited for a prepared transaction that no one could finish](upgrade-waits-for-a-table-that-an-index-reads.md) | fixed |
+| promise | [One who held a table deadlocked with its waiter, if it took a stronger lock](holder-of-a-table-deadlocks-with-its-waiter.md) | fixed |
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
 
@@ -784,6 +788,7 @@ Of 771: 744 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
+| promise | [A deferred check failed where PostgreSQL has none](deferred-check-knows-no-row.md) | fixed |
 | promise | [A deferred unique check came before the trigger that mends it](deferred-unique-check-comes-too-early.md) | fixed |
 | promise | [A ledger's everyday queries read whole tables](everyday-queries-lose-their-indexes.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |

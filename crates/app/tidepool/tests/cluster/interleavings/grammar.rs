@@ -101,7 +101,8 @@ const DEFINITIONS: &[&str] = &[
 ];
 
 const WIDE_SCHEMA: &str = "
-    CREATE TABLE entries (batch int, line int, parent int REFERENCES parents <action>, PRIMARY KEY (batch, line));
+    CREATE TABLE entries (batch int, line int, parent int REFERENCES parents <action>, PRIMARY KEY (batch, line))
+        WITH (autovacuum_enabled = false);
     CREATE TABLE seats (id int PRIMARY KEY, place int UNIQUE INITIALLY DEFERRED);
     CREATE TABLE jobs (id int PRIMARY KEY, n int);
     INSERT INTO jobs VALUES (1, 0), (2, 0), (3, 0);
