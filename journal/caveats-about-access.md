@@ -19,5 +19,4 @@ The package now installs `tidepool.env`, where a bucket's keys go, for root alon
 | A statement that can't be planned has no record | It reads no row, and a denial has its own line | tried |
 | An owner's ADD CHECK reads a watched column with no OBJECT record | Its DDL line is always logged | tried |
 | A denial's line has no text if a comment fills the first 1,024 bytes | It still names the role, the client and the table, and nothing was done | tried |
-| `pg_stat_statements` keeps `SET app.key = secret` | Only the role and monitors see it. PostgreSQL 15 keeps quoted values too | tried here, not there |
 | `pg_read_all_stats` alone may log in to the console | It can read everyone's statements in SQL | read |
