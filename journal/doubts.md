@@ -33,7 +33,6 @@
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. Not traced.
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - The simulator does not exercise `txn/src/transaction/waits.rs`.
-- The scale of a numeric `power`, extreme `width_bucket`s, the quarter of a negative interval, and `to_char` with `TZ` or `PR` differ from PostgreSQL 18's. They may be 15's.
 
 ## Seen, and judged harmless
 

@@ -13,14 +13,16 @@ They were left at first, because each fix only turns away a statement that works
 | A trigger or function that updates its statement's row to the same values | Values were compared. | The step of the row's last write is: 27000. |
 | A variable named like a column of `ON CONFLICT (...)` | Variables were not looked at. | 42702. |
 | PREPARE TRANSACTION after LOCK of a temporary table | That lock was never taken. | It is: 0A000. |
+| ALTER TABLE or CREATE INDEX while a check is pending | Only triggers counted, and only for the first. | As for TRUNCATE. |
+| SELECT INTO under EXECUTE, which made a table and left the variable alone | Nothing asked. | 0A000. |
 
 PostgreSQL checks a row's last version, and here a check is of a key's value. So one queue alone would have refused an insert, a trigger that mends it, and an update of that row,
 which PostgreSQL accepts. An update or a deletion of a child therefore postpones the equal checks before it, also those of other rows with that key.
 
-**What is left.** The orphans of SET DEFAULT are checked after the action's own triggers. CREATE INDEX and most of ALTER TABLE go on while a key's check is pending.
-A row that a trigger returns is fitted to the columns' modifiers. In PL/pgSQL a record does not hide a table's column, its field may change its type,
-and EXECUTE runs SELECT INTO. A generated column may be set to DEFAULT through a view.
+**What is left.** The orphans of SET DEFAULT are checked after the action's own triggers. A write of no rows may pass [a partition without a replica identity](replica-identity-went-by-a-guess.md).
+A row that a trigger returns is fitted to the columns' modifiers. In PL/pgSQL a record does not hide a table's column, and its field may change its type.
+A generated column may be set to DEFAULT through a view.
 
-**Cost.** A program that relied on one of the five now gets PostgreSQL's error.
+**Cost.** A program that relied on one of these now gets PostgreSQL's error.
 
-**Tests.** In `pgwire/tests/scenarios`: `alone/order-of-deferred-work.txt`, `alone/written-twice-or-named-twice.txt` and `two-phase/locked-temporary-table.txt`.
+**Tests.** In `pgwire/tests/scenarios`: `alone/ddl-before-deferred-checks.txt`, `alone/rows-of-expressions.txt`, `alone/order-of-deferred-work.txt`, `alone/written-twice-or-named-twice.txt` and `two-phase/locked-temporary-table.txt`.

@@ -12,7 +12,7 @@ changed what immutable functions return, and nothing computed their stored resul
 that may reach such a function is doubtful, so the first connection computes it again (`catalog/src/old_calls.rs`). No other table is locked.
 For columns and keys that was [a mistake](upgrade-rewrote-booked-values.md), and was taken back.
 
-**Left.** Stored types don't change. Where a call's type has widened, the index keeps the old one, and a materialized view refuses REFRESH. Make those again.
+Stored types were left at first, and [mended later](upgrade-kept-a-calls-old-type.md).
 
 **Test.** `its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept`, in `cluster/last_release.rs`.
 

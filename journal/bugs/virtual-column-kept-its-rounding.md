@@ -10,4 +10,4 @@ The review of `69d893fa` found it (`schema-changes/virtual_column_keeps_its_old_
 
 **Test.** The scenario `since-18/virtual-columns.txt`.
 
-**Cost.** The table is rewritten. A column from an earlier release, or from a dump, still counts as STORED.
+**Cost.** The table is rewritten. A column from an earlier release still counts as STORED.

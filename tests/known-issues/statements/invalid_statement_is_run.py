@@ -18,20 +18,17 @@ def refused(statement, state):
         same(statement, client.query(statement)[-1].state, state)
 
 
-def index_while_a_check_is_pending():
-    refused(PENDING + "create index on child (id)", "55006")
-
-
-def new_column_while_a_check_is_pending():
-    refused(PENDING + "alter table child add note text", "55006")
-
-
-def select_into_under_execute():
-    refused("do $$ begin execute 'select 1 as id into made'; end $$", "0A000")
+def no_rows_of_a_partition_without_a_replica_identity():
+    refused(
+        """create table root (id int primary key) partition by list (id); create publication p for table root;
+        create table unfit partition of root default; alter table unfit replica identity nothing;
+        delete from root where abs(id) = 2""",
+        "55000",
+    )
 
 
 def control():
     refused(PENDING + "truncate child", "55006")
 
 
-main(index_while_a_check_is_pending, new_column_while_a_check_is_pending, select_into_under_execute, control)
+main(no_rows_of_a_partition_without_a_replica_identity, control)

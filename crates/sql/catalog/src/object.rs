@@ -484,6 +484,9 @@ pub struct Function {
     /// For one call: it may have no effect but its value.
     #[serde(with = "stored_form::omitted")]
     pub is_sealed: bool,
+    /// For one call: it is declared IMMUTABLE, and may read tables all the same.
+    #[serde(skip)]
+    pub may_read: bool,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,

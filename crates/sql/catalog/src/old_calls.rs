@@ -1,6 +1,7 @@
 //! The calls that releases before format 12 answered otherwise. See `query/src/bind/doubtful.rs`.
 //!
-//! Those ignored the domains of arguments, rounded the default of a polymorphic parameter, and in PL/pgSQL took
+//! Those ignored the domains of arguments, rounded the default of a polymorphic parameter, let a built-in of PostgreSQL 16
+//! or later hide a user's function, and in PL/pgSQL took
 //! `name.field` for a variable of the block `name` even if a record had that name. This is told from the catalog alone,
 //! so that the upgrade locks no other table: a prepared transaction may hold it.
 
@@ -102,6 +103,26 @@ impl Catalog {
         })
     }
 
+    pub fn has_old_polymorphic_defaults(&self) -> bool {
+        self.functions().any(|it| !it.has_only_new_calls && has_polymorphic_default(it))
+    }
+
+    /// Whether such a release may have given a narrower type to a query or an expression that uses these.
+    pub fn may_have_widened(&self, uses: &[ObjectId]) -> bool {
+        let (mut waiting, mut seen) = (uses.to_vec(), BTreeSet::new());
+        while let Some(id) = waiting.pop() {
+            match self.object(id).filter(|_| seen.insert(id)) {
+                Some(Object::Function(it)) if has_polymorphic_default(it) => return true,
+                Some(Object::View(view)) => waiting.extend(&view.depends_on),
+                Some(Object::Table(table)) => {
+                    waiting.extend(table.materialized.iter().flat_map(|it| &it.view.depends_on))
+                }
+                _ => {}
+            }
+        }
+        false
+    }
+
     fn reaches_changed_function(&self, table: &Table, text: &StoredSql) -> bool {
         let functions = self.old_functions_reached(text);
         functions.iter().any(|it| may_have_changed(it) || self.may_be_chosen_by_a_domain(it))
@@ -174,8 +195,13 @@ fn has_fields(data_type: &Type) -> bool {
     }
 }
 
-fn may_have_changed(function: &Function) -> bool {
+fn has_polymorphic_default(function: &Function) -> bool {
     function.inputs().any(|it| it.default.is_some() && it.data_type.is_polymorphic())
+}
+
+fn may_have_changed(function: &Function) -> bool {
+    has_polymorphic_default(function)
+        || tidepool_types::Function::exists(&function.name) && tidepool_types::Function::is_newer(&function.name)
         || function.language == Language::PlPgSql && may_name_a_record_like_a_block(function)
 }
 

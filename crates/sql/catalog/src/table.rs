@@ -311,6 +311,9 @@ pub fn numbering_of(columns: &[Column]) -> u32 {
 }
 
 impl Column {
+    /// What starts a virtual column's expression in a dump. Before 18, pg_dump can only call a column STORED.
+    pub const VIRTUAL_MARK: &str = "/* VIRTUAL in tidepool */ ";
+
     pub fn new(name: String, data_type: Type) -> Column {
         Column {
             name,

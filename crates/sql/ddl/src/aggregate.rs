@@ -90,7 +90,7 @@ impl Ddl<'_> {
         };
         (function.returns, function.volatility) = (Returns::Value(result), Volatility::Immutable);
         function.aggregation = Some(Aggregation { state, initial, transition, finish });
-        self.store_function(function, statement.replace).await.map(drop)
+        self.store_function(function, statement.replace, &[]).await.map(drop)
     }
 
     async fn aggregate_inputs(

@@ -34,6 +34,8 @@ pub struct Ddl<'a> {
     pub unfilled: Vec<(tidepool_base::TreeId, u16)>,
     /// If it only prints definitions, those that it goes by in place of the newest.
     pub shown: Option<Arc<Catalog>>,
+    /// In which the statement's locations lie.
+    pub text: &'a str,
 }
 
 /// What a name in a statement stands for.
@@ -42,6 +44,12 @@ pub struct Found {
     pub id: ObjectId,
     /// The object whose definition holds it, and whose table lock guards it: an index's table.
     pub holder: ObjectId,
+}
+
+pub(crate) fn trusted(mut environment: Environment) -> Environment {
+    (environment.viewer.role, environment.viewer.path) = (ObjectId::FIRST_ROLE, SearchPath::stored());
+    environment.confinement = tidepool_query::Confinement::Off;
+    environment
 }
 
 impl<'a> Ddl<'a> {
@@ -58,6 +66,7 @@ impl<'a> Ddl<'a> {
             is_rearranging: false,
             unfilled: Vec::new(),
             shown: None,
+            text: "",
             host,
         }
     }
@@ -86,11 +95,7 @@ impl<'a> Ddl<'a> {
     /// For looking into what is already in the catalog, whoever's privileges made it. What is bound
     /// so must not be run if it may call a user's function.
     pub fn trusted_environment(&self) -> Environment {
-        let mut environment = self.environment();
-        (environment.viewer.role, environment.viewer.path) =
-            (ObjectId::FIRST_ROLE, SearchPath::stored());
-        environment.confinement = tidepool_query::Confinement::Off;
-        environment
+        trusted(self.environment())
     }
 
     /// Does work that binds and runs a table's expressions. Their functions are its owner's to
@@ -543,14 +548,21 @@ impl<'a> Ddl<'a> {
         // As in the SQL standard, a list without modes may have the outputs too.
         let has_no_modes = each!(written.objfuncargs, FunctionParameter)
             .all(|it| it.mode() == ast::FunctionParameterMode::FuncParamDefault);
+        let lost = self.domains_once_lost(each!(written.objargs, TypeName));
         let found =
             catalog.find_functions_that(&self.path, name.schema, name.name, |function| {
+                let are_meant = |mut own: Vec<Parameter>| {
+                    if !function.has_only_new_calls {
+                        crate::function::restore_domains(own.iter_mut(), types.iter().map(|it| it.1), &lost);
+                    }
+                    Parameter::are_of(own.iter(), &types)
+                };
                 let may_list_all = has_no_modes
                     && (kind == ast::ObjectType::ObjectRoutine
                         || noun == "procedure" && function.is_procedure);
                 written.args_unspecified
-                    || Parameter::are_of(function.inputs(), &types)
-                    || may_list_all && Parameter::are_of(function.parameters.iter(), &types)
+                    || are_meant(function.inputs().cloned().collect())
+                    || may_list_all && are_meant(function.parameters.clone())
             })?;
         let written_as = |(base, domain): &(Type, Option<ObjectId>)| {
             domain.map_or_else(|| base.to_string(), |id| catalog.name_of(id).to_owned())

@@ -24,7 +24,7 @@ macro_rules! entries {
 entries! {
     /// Runs a statement that is neither a query nor the connection's own, and returns its command tag.
     /// `is_alone` says that the statement is a whole transaction.
-    fn execute(statement: &'a NodeEnum, text: &'a str, is_alone: bool, notices: &'a mut Vec<SqlError>) -> String
+    fn execute(statement: &'a NodeEnum, text: &'a str, span: std::ops::Range<usize>, is_alone: bool, notices: &'a mut Vec<SqlError>) -> String
         = crate::run_statement;
     /// CREATE TABLE AS, for a query that has inputs. The caller has entered the plan's table locks.
     fn create_table_as(statement: &'a ast::CreateTableAsStmt, plan: Arc<Plan>, inputs: &'a [Value]) -> String

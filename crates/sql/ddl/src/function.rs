@@ -66,8 +66,22 @@ impl Ddl<'_> {
         if statement.sql_body.is_some() {
             self.settle_body(&mut function).await?;
         }
-        let function = self.store_function(function, statement.replace).await?;
+        let written = each!(statement.parameters, FunctionParameter).flat_map(|it| &it.arg_type);
+        let lost = self.domains_once_lost(written.chain(&statement.return_type));
+        let function = self.store_function(function, statement.replace, &lost).await?;
         self.host.check_function(&function)
+    }
+
+    /// Releases before format 12 took `relation.column%TYPE` for its base type, unless the relation was a table.
+    pub fn domains_once_lost<'t>(&self, types: impl Iterator<Item = &'t ast::TypeName>) -> Vec<ObjectId> {
+        let catalog = self.catalog();
+        let lost = |written: &ast::TypeName| {
+            let [ref schema @ .., relation, _] = strings(&written.names)[..] else { return None };
+            let relation = catalog.resolve_relation(&self.path, schema.last().copied(), relation).ok()?;
+            let (_, domain) = tidepool_query::resolve_declared_type(&self.environment(), written).ok()?;
+            domain.filter(|_| catalog.table(relation.id()).is_none())
+        };
+        types.filter(|it| it.pct_type).filter_map(lost).collect()
     }
 
     /// A function that has no id, parameters or body yet.
@@ -91,6 +105,7 @@ impl Ddl<'_> {
             body_is_return: false,
             caller: None,
             is_sealed: false,
+            may_read: false,
             annotations: Default::default(),
             definition: String::new(),
             volatility: Volatility::Volatile,
@@ -107,23 +122,39 @@ impl Ddl<'_> {
         &self,
         mut function: Function,
         replaces: bool,
+        lost_domains: &[ObjectId],
     ) -> Result<Arc<Function>> {
         function.definition = self.catalog().function_definition(&function);
         let catalog = self.close_name(function.schema, &function.name).await?;
+        let declared = Vec::from_iter(function.parameters.iter().map(|it| it.domain));
+        let result_domain = function.result_domain;
+        let as_written = |old: &Function| {
+            let mut old = old.clone();
+            if !old.has_only_new_calls {
+                restore_domains(old.parameters.iter_mut(), declared.iter().copied(), lost_domains);
+                if old.result_domain.is_none() && result_domain.is_some_and(|it| lost_domains.contains(&it))
+                    && let (Returns::Value(own), Returns::Value(new)) = (&old.returns, &function.returns)
+                    && own.same_as(new)
+                {
+                    (old.returns, old.result_domain) = (function.returns.clone(), result_domain);
+                }
+            }
+            old
+        };
         match catalog
             .functions_in(function.schema, &function.name)
             .into_iter()
             .find(|old| old.has_inputs_of(&function))
         {
             None => function.id = self.session.new_id().await?,
-            Some(old) if !old.has_domains_of(&function) => {
+            Some(old) if !as_written(old).has_domains_of(&function) => {
                 return Err(SqlError::unsupported("overloading a function by a domain"));
             }
             Some(old) if replaces => {
                 let Object::Function(old) = self.close_own(old.id).await? else {
                     unreachable!("an id keeps its kind")
                 };
-                check_replacement(&catalog, &old, &function)?;
+                check_replacement(&catalog, &as_written(&old), &function)?;
                 // The calls that definitions keep would no longer find it.
                 let is_variadic =
                     |it: &Function| it.inputs().any(|it| it.mode == ParameterMode::Variadic);
@@ -352,6 +383,17 @@ impl Ddl<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// Gives an earlier release's parameters those of the `declared` domains that it has [lost](Ddl::domains_once_lost).
+pub fn restore_domains<'p>(
+    parameters: impl Iterator<Item = &'p mut Parameter>,
+    declared: impl Iterator<Item = Option<ObjectId>>,
+    lost: &[ObjectId],
+) {
+    for (parameter, domain) in parameters.zip(declared) {
+        parameter.domain = parameter.domain.or(domain.filter(|it| lost.contains(it)));
     }
 }
 

@@ -173,14 +173,15 @@ async fn run_statement(
     host: &mut dyn Host,
     statement: &NodeEnum,
     text: &str,
+    span: std::ops::Range<usize>,
     is_alone: bool,
     notices: &mut Vec<SqlError>,
 ) -> Result<String> {
-    let mut ddl = Ddl::begin(host).await?;
+    let mut ddl = Ddl { text, ..Ddl::begin(host).await? };
     let database = ddl.session.last_seen().own_database();
     ddl.transaction.enter(database.table_lock()).await?;
     ddl.session.current().await?;
-    let mut outcome = Box::pin(dispatch(&mut ddl, statement, text, is_alone)).await;
+    let mut outcome = Box::pin(dispatch(&mut ddl, statement, &text[span], is_alone)).await;
     if outcome.is_ok() {
         outcome = Box::pin(ddl.follow()).await.and(outcome);
     }

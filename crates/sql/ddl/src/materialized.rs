@@ -1,6 +1,6 @@
 //! Materialized views: tables that remember a query, and that only REFRESH writes to.
 
-use tidepool_catalog::{Materialized, ObjectId, Table};
+use tidepool_catalog::{Excluded, Materialized, ObjectId, Table};
 use tidepool_query::{NodeEnum, Plan, ast};
 use tidepool_txn::TableLockMode;
 use tidepool_types::{Result, bail, sql_error};
@@ -52,6 +52,14 @@ impl Ddl<'_> {
         };
         if statement.concurrent {
             check_concurrent(table, was_populated, statement.skip_data)?;
+        }
+        let view = &required(&table.materialized)?.view;
+        let has_widened = crate::upgrade::widen(&self.trusted_environment(), view, &mut table.columns);
+        if has_widened {
+            self.lock_table(found.id, Excluded::Everyone).await?;
+            self.retype_indexes(table, |_| true)?;
+        }
+        if statement.concurrent && !has_widened {
             for tree in table.trees() {
                 let mut rows = crate::bulk::TreeRows::new(self, tree);
                 while let Some((key, _)) = rows.next().await? {

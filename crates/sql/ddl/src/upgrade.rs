@@ -3,12 +3,12 @@
 //! Logins wait for them (`session/src/upgrade.rs`). So a step waits for other steps, but never for a table: its holder may be a
 //! prepared transaction, which someone must log in to finish.
 
-use tidepool_catalog::{Answers, Catalog, Doubt, Excluded, ObjectId, Table};
-use tidepool_query::Host;
-use tidepool_types::{Result, SqlError, SqlState};
+use tidepool_catalog::{Answers, Catalog, Column, Doubt, Excluded, ObjectId, Table, View};
+use tidepool_query::{Environment, Host, Plan};
+use tidepool_types::{Cast, CastContext, Result, SqlError, SqlState};
 
 use crate::bulk::lacks_reverse_tree;
-use crate::context::Ddl;
+use crate::context::{Ddl, trusted};
 use crate::old_answers::{give_up_answers, recompute_answers};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +26,8 @@ enum Work {
     Answers,
     /// See [`tidepool_catalog::OldCalls`].
     Index(ObjectId),
+    /// Of a view, whose query now has wider types.
+    Types,
 }
 
 impl UpgradeStep {
@@ -34,10 +36,38 @@ impl UpgradeStep {
     }
 }
 
-pub fn upgrade_steps(catalog: &Catalog) -> Vec<UpgradeStep> {
+pub fn upgrade_steps(environment: Environment) -> Vec<UpgradeStep> {
+    let environment = &trusted(environment);
+    let catalog = &environment.viewer.catalog;
     let mut steps = Vec::from_iter(catalog.tables().flat_map(|table| steps_of(catalog, table)));
+    if catalog.has_old_polymorphic_defaults() {
+        let views = catalog.views().filter(|view| widened(environment, view).is_some());
+        steps.extend(views.map(|view| UpgradeStep { table: view.id, work: Work::Types }));
+    }
     steps.sort_by_key(|step| step.work);
     steps
+}
+
+/// Gives columns the types of their query, where an earlier release had made them narrower. Says whether it had.
+pub(crate) fn widen(environment: &Environment, view: &View, columns: &mut [Column]) -> bool {
+    if !environment.viewer.catalog.may_have_widened(&view.depends_on) {
+        return false;
+    }
+    // Whoever runs the query will hear of its error.
+    let Ok(plan) = Plan::of_view(view, ObjectId::FIRST_ROLE, environment) else { return false };
+    let mut has_widened = false;
+    for (own, given) in columns.iter_mut().zip(plan.columns().unwrap_or_default()) {
+        let (from, to) = (&own.data_type, &given.data_type);
+        if !from.same_as(to) && Cast::find(from, to, CastContext::Implicit).is_some() {
+            (own.data_type, own.domain, has_widened) = (to.clone(), None, true);
+        }
+    }
+    has_widened
+}
+
+fn widened(environment: &Environment, view: &View) -> Option<View> {
+    let mut columns = view.columns.clone();
+    widen(environment, view, &mut columns).then(|| View { columns, ..view.clone() })
 }
 
 fn steps_of(catalog: &Catalog, table: &Table) -> impl Iterator<Item = UpgradeStep> {
@@ -66,7 +96,12 @@ pub async fn take_step(
             Ok(())
         }
         (Work::ReverseTrees, None) => Box::pin(ddl.add_reverse_trees(step.table)).await,
-        (Work::Doubts | Work::ReverseTrees, Some(error)) => Err(error.clone()),
+        (Work::Types, None) => {
+            let view = ddl.catalog().view(step.table).and_then(|it| widened(&ddl.trusted_environment(), it));
+            view.into_iter().for_each(|view| ddl.session.put(view));
+            Ok(())
+        }
+        (Work::Doubts | Work::ReverseTrees | Work::Types, Some(error)) => Err(error.clone()),
         (Work::Answers, None) => Box::pin(recompute_answers(ddl.host, step.table)).await,
         (Work::Answers, Some(error)) => give_up_answers(ddl.host, step.table, error).await,
         (Work::Index(index), None) => {
@@ -90,6 +125,7 @@ impl Ddl<'_> {
     async fn claim(&self, step: UpgradeStep) -> Result<bool> {
         let is_due = |catalog: &Catalog| {
             catalog.table(step.table).is_some_and(|it| steps_of(catalog, it).any(|it| it == step))
+                || catalog.view(step.table).is_some_and(|it| widened(&self.trusted_environment(), it).is_some())
         };
         let mode = tidepool_txn::TableLockMode::Exclusive;
         let catalog = self.session.current().await?;
@@ -103,7 +139,7 @@ impl Ddl<'_> {
                 return Ok(is_due(&*self.session.current().await?));
             }
             Work::Answers => catalog.ancestors_of(step.table).last().map_or(step.table, |it| it.id),
-            Work::ReverseTrees | Work::Index(_) => step.table,
+            Work::ReverseTrees | Work::Index(_) | Work::Types => step.table,
         };
         for table in [root].into_iter().chain(catalog.descendants_of(root).iter().map(|it| it.id)) {
             self.session.lock_alone(&self.transaction, table, Excluded::Everyone, false).await?;

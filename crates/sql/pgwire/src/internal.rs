@@ -41,14 +41,14 @@ impl Worker {
     #[inline(never)]
     pub fn query<'a>(&'a self, database: ObjectId, sql: &'a str) -> Pending<'a, Vec<String>> {
         // With an empty search path, no role's function can stand in for one of the system's.
-        Box::pin(self.run_query(database, sql, &[("search_path", "")]))
+        Box::pin(self.run_query(database, sql, &[("search_path", "")], None))
     }
 
-    /// The functions in the table's indexes get the database's search path, as in a client's session.
+    /// The functions in the table's indexes get the search path that its owner's sessions have.
     #[inline(never)]
     pub fn check_table(&self, database: ObjectId, table: ObjectId) -> Pending<'_, Vec<String>> {
         let sql = format!("SELECT pg_catalog.tidepool_check_table({}::pg_catalog.oid)", table.0);
-        Box::pin(async move { self.run_query(database, &sql, &[]).await })
+        Box::pin(async move { self.run_query(database, &sql, &[], Some(table)).await })
     }
 
     async fn run_query(
@@ -56,6 +56,7 @@ impl Worker {
         database: ObjectId,
         sql: &str,
         settings: &[(&str, &str)],
+        checked: Option<ObjectId>,
     ) -> Result<Vec<String>> {
         let texts = Rc::<Texts>::default();
         let settings = SETTINGS.iter().chain(settings);
@@ -65,6 +66,7 @@ impl Worker {
         let mut session =
             Session::start(&self.sessions, texts.clone(), identity, &settings).await?;
         Box::pin(session.upgrade_tables()).await;
+        checked.into_iter().for_each(|table| session.take_owners_settings(table));
         let script = session.script(sql).await?;
         session.run(&script, 0).await?;
         Ok(texts.0.take())

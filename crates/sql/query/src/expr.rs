@@ -89,6 +89,9 @@ pub enum Deferred {
     Subquery {
         id: usize,
         volatile: bool,
+        /// It would be volatile if it ran more than once. Only planning asks.
+        #[serde(skip)]
+        runs_once: bool,
     },
     Function(Arc<catalog::Function>),
     Host(Box<HostFunction>),
@@ -266,6 +269,14 @@ impl Expr {
         self.volatility() == Volatility::Volatile
     }
 
+    /// Whether it matters that it is neither dropped nor bound twice.
+    pub fn must_run(&self) -> bool {
+        self.is_volatile()
+            || self.any(&mut |part| {
+                matches!(part, Expr::Apply(Operation::Deferred(Deferred::Subquery { runs_once: true, .. }), _))
+            })
+    }
+
     pub fn has_effects(&self) -> bool {
         self.any(&mut |part| matches!(part, Expr::Apply(it, _) if it.has_effects()))
     }
@@ -315,8 +326,7 @@ impl Expr {
         self.has_subquery() || self.calls_nonvolatile(Volatility::Immutable)
     }
 
-    /// Whether any part of it calls a function that is declared to read at its statement's snapshot. No snapshot is
-    /// taken ahead for an IMMUTABLE one. If that reads all the same, the statement takes its snapshot then.
+    /// Whether any part of it calls a function that may read at its statement's snapshot: see `bind/readers.rs`.
     pub fn calls_reader(&self) -> bool {
         self.calls_nonvolatile(Volatility::Stable)
     }
@@ -326,7 +336,7 @@ impl Expr {
             Expr::Apply(Operation::Deferred(deferred), _) => match deferred {
                 Deferred::Fold(_) => true,
                 Deferred::Function(function) => {
-                    (least..Volatility::Volatile).contains(&function.volatility)
+                    function.may_read || (least..Volatility::Volatile).contains(&function.volatility)
                 }
                 Deferred::Host(function) => function.name.ends_with("_current_snapshot"),
                 Deferred::Subquery { .. } | Deferred::NextValue(_) | Deferred::Sequence(..) => {

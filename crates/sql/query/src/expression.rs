@@ -45,6 +45,9 @@ pub struct Expression {
     /// `SELECT expr`, if it has subqueries.
     #[serde(skip)]
     query: Option<Arc<Plan>>,
+    /// The query gives a row with the value, or NULL for no row.
+    #[serde(skip)]
+    is_in_row: bool,
     /// If it reads tables.
     #[serde(skip)]
     guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
@@ -60,12 +63,24 @@ impl Expression {
         target: Option<(&Type, CastContext)>,
     ) -> Result<Expression> {
         let mut binder = Binder::new(environment, parameters, variables).with_fixed_parameters();
+        let convert = |binder: &mut Binder<'_>, value| match target {
+            Some((target, context)) => binder.cast(value, target, context),
+            None => binder.settle_type(value),
+        };
+        // PL/pgSQL's `column FROM table` comes as a subquery that has no place in the text.
+        if let NodeEnum::SubLink(link) = node
+            && link.location < 0
+        {
+            let row = binder.counted_subquery(link, convert)?;
+            let Type::Record(Some(of)) = &row.data_type else { unreachable!("it is a row") };
+            let domain = of.domain_of_field(0).map(ObjectId).filter(|_| target.is_none());
+            let data_type = of.fields[0].1.clone();
+            data_type.refuse_tid()?;
+            return Ok(Expression { domain, data_type, is_in_row: true, ..Expression::finish(binder, row)? });
+        }
         let bound = binder.standalone(node, Clause::Standalone)?;
         let domain = binder.domain_of_node(node).filter(|_| target.is_none());
-        let bound = match target {
-            Some((target, context)) => binder.cast(bound, target, context)?,
-            None => binder.settle_type(bound)?,
-        };
+        let bound = convert(&mut binder, bound)?;
         Ok(Expression { domain, ..Expression::finish(binder, bound)? })
     }
 
@@ -188,6 +203,7 @@ impl Expression {
             may_wait,
             reads_clock,
             query: None,
+            is_in_row: false,
             guess_habit,
         }
     }
@@ -327,15 +343,23 @@ impl Expression {
     }
 
     pub async fn evaluate(&self, host: &mut dyn Host, inputs: &[Value]) -> Result<Value> {
+        Ok(self.find_value(host, inputs).await?.into())
+    }
+
+    /// `None` if it has a FROM or the like, and finds no row.
+    pub async fn find_value(&self, host: &mut dyn Host, inputs: &[Value]) -> Result<Option<Value>> {
         let Some(query) = &self.query else {
             let _statement = Expression::begin_statement(std::slice::from_ref(self), host).await?;
-            return evaluate_alone(&self.expr, inputs, inputs, host).await;
+            return evaluate_alone(&self.expr, inputs, inputs, host).await.map(Some);
         };
         Box::pin(async {
             let mut execution = Execution::new(query.clone(), inputs.iter().cloned());
-            let value = execution.next(host).await?.and_then(<[Value]>::first).cloned();
+            let value = match execution.next(host).await?.and_then(<[Value]>::first) {
+                Some(Value::Record(row)) if self.is_in_row => row.values.first().cloned(),
+                value => value.filter(|_| !self.is_in_row).cloned(),
+            };
             execution.close(host);
-            Ok(value.into())
+            Ok(value)
         })
         .await
     }

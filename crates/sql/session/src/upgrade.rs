@@ -39,7 +39,7 @@ impl Session {
             return;
         }
         let mut problem = None;
-        for step in upgrade_steps(&self.catalog.last_seen()) {
+        for step in upgrade_steps(tidepool_query::Host::environment(self)) {
             let tries = if problem.is_none() { TRIES } else { 1 };
             problem = problem.or(self.upgrade_aside(step, tries).await.err());
         }
@@ -47,6 +47,14 @@ impl Session {
             // The client may have no right to the rows that an error quotes.
             let message = "a table could not be upgraded; see the node's log";
             self.notice(Severity::Warning, &SqlError::new(problem.state, message));
+        }
+    }
+
+    /// For a session that only checks the table's indexes.
+    pub fn take_owners_settings(&mut self, table: ObjectId) {
+        for (name, value) in owners_settings(&self.catalog.last_seen(), table).unwrap_or_default() {
+            // A login passes over a stored value that is no longer valid, too.
+            _ = self.set(&name, Some(&value), false);
         }
     }
 
@@ -62,7 +70,7 @@ impl Session {
             cancel_secret: random().into(),
             seed: [random(), random()].as_flattened().try_into().expect("it has 32 bytes"),
         };
-        let mut settings = owners_settings(&self.catalog.last_seen(), step).unwrap_or_default();
+        let mut settings = owners_settings(&self.catalog.last_seen(), step.table).filter(|_| step.only_rebuilds_an_index()).unwrap_or_default();
         settings.extend(SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())));
         let mut own = Session::start(&self.thread, Rc::new(NoClient), identity, &settings).await?;
         let interrupt = own.interrupt().clone();
@@ -112,8 +120,8 @@ impl Session {
     }
 }
 
-fn owners_settings(catalog: &Catalog, step: UpgradeStep) -> Option<Vec<(String, String)>> {
-    let table = catalog.table(step.table).filter(|_| step.only_rebuilds_an_index())?;
+fn owners_settings(catalog: &Catalog, table: ObjectId) -> Option<Vec<(String, String)>> {
+    let table = catalog.table(table)?;
     let owner = catalog.role(table.access.owner)?;
     let here = catalog.database(catalog.own_database())?.settings.iter();
     let here = here.filter(|it| it.0 == owner.id).map(|it| (it.1.clone(), it.2.clone()));

@@ -94,6 +94,11 @@ impl Function {
         builtin::overloads(name).is_some()
     }
 
+    /// Whether PostgreSQL has had a function of this name only since version 16 or later.
+    pub fn is_newer(name: &str) -> bool {
+        builtin::is_newer(name)
+    }
+
     /// Whether another node would make the very same of it.
     pub fn can_travel(&self) -> bool {
         let whole = |it: &Function| format!("{it:?}");

@@ -64,7 +64,7 @@ pub use pattern::IN_ASCII;
 pub use pattern::PatternCache;
 pub use pattern::like::matches as is_like;
 pub use recast::Unchanged;
-pub use resolve::{Family, Match, Parameter, Signature, choose, common_type};
+pub use resolve::{Family, Match, Parameter, Signature, choose, common_type, with_shared_domains};
 pub use shared_types::Sharing;
 pub use types::{Category, EnumLabel, EnumType, Oid, RecordType, Type, Typmod};
 pub use value::{Interval, ObjectName, Record, Text, Value};

@@ -427,10 +427,36 @@ pub fn common_type<'a>(
             if record.is_anonymous()
                 && inputs.iter().any(|input| **input != Type::Unknown && *input != common) =>
         {
-            Type::RECORD
+            let mut rows = inputs.iter().filter(|input| ***input != Type::Unknown);
+            rows.try_fold(common.clone(), |all, row| with_shared_domains(&all, row))
+                .unwrap_or(Type::RECORD)
         }
         _ => common.without_typmod(),
     })
+}
+
+/// If two types differ only in the domains of anonymous rows' fields: the one with those that both have.
+pub fn with_shared_domains(left: &Type, right: &Type) -> Option<Type> {
+    match (left, right) {
+        _ if left == right => Some(left.clone()),
+        (Type::Array(left), Type::Array(right)) => Some(with_shared_domains(left, right)?.array()),
+        (Type::Record(Some(left)), Type::Record(Some(right)))
+            if left.is_anonymous()
+                && right.is_anonymous()
+                && left.fields.len() == right.fields.len()
+                && left.collations == right.collations =>
+        {
+            let fields = left.fields.iter().zip(&right.fields).map(|(own, other)| {
+                let name = (own.0 == other.0).then(|| own.0.clone())?;
+                Some((name, with_shared_domains(&own.1, &other.1)?))
+            });
+            let domains = (0..left.fields.len())
+                .map(|at| left.domain_of_field(at).filter(|it| right.domain_of_field(at) == Some(*it)));
+            let row = crate::RecordType::collated(fields.collect::<Option<_>>()?, left.collations.clone());
+            Some(Type::Record(Some(row.with_domains(domains.collect()))))
+        }
+        _ => None,
+    }
 }
 
 impl Parameter {

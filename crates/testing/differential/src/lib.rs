@@ -10,6 +10,7 @@ mod client;
 mod definitions;
 mod grammar;
 mod regression;
+mod rewrites;
 mod rights;
 mod sqlsmith;
 
@@ -38,6 +39,8 @@ pub enum Subject {
     Queries,
     /// INSERT, UPDATE and DELETE, against constraints.
     Changes,
+    /// Calls that are logged, windows and grouping sets, with parts in views and functions.
+    Rewrites,
     /// DDL under views, policies, functions and every other kind of stored definition.
     Definitions,
     /// Statements of every kind, by roles with random grants and policies.
@@ -119,6 +122,7 @@ impl Pair {
             Subject::Expressions => calls::add_to(&mut grammar, &mut self.postgres, self.version)?,
             Subject::Queries | Subject::Changes => self.on_both(TABLES)?,
             Subject::Definitions => return self.run_definitions(statements, random),
+            Subject::Rewrites => return self.run_rewrites(statements, random),
             Subject::Rights => return self.run_rights(statements, random),
             Subject::Sqlsmith => {
                 self.on_both(TABLES)?;

@@ -70,3 +70,17 @@ fn neither_a_node_that_fails_nor_a_table_that_is_dropped_is_a_finding() {
     let report = check.wait_with_output().unwrap();
     assert!(report.status.success(), "{report:?}");
 }
+
+#[test]
+fn an_index_is_checked_with_its_owners_search_path() {
+    let cluster = start("--nodes 1");
+    rows(
+        &mut cluster.connect(0),
+        "CREATE USER ledger; CREATE SCHEMA core AUTHORIZATION ledger; ALTER ROLE ledger SET search_path = core;
+         SET ROLE ledger; SET search_path = core; CREATE DOMAIN eur AS numeric(12, 2);
+         CREATE FUNCTION cents(x numeric) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT x::eur';
+         CREATE FUNCTION fee(amount numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN cents(amount * 0.01); END';
+         CREATE TABLE payments AS SELECT 100.0 AS amount; CREATE INDEX ON payments (fee(amount))",
+    );
+    succeed(&mut cluster.tidepool(&["check"]));
+}

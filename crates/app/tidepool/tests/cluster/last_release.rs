@@ -500,3 +500,54 @@ fn a_later_migration_puts_none_of_its_indexes_in_doubt() {
     rows(client, "INSERT INTO payees VALUES ('de2')");
     assert_eq!(sqlstate(client, "INSERT INTO payees VALUES ('DE1')"), "23505");
 }
+
+fn with_old_types() -> Cluster {
+    crate::backups::restore(&Written::named("old-types").0.path().join("archive"), &[])
+}
+
+#[test]
+fn its_indexes_and_materialized_views_take_the_wider_type_of_a_call() {
+    let cluster = with_old_types();
+    let client = &mut cluster.connect(0);
+    rows(client, "INSERT INTO loans VALUES (1001)");
+    assert_eq!(sqlstate(client, "INSERT INTO loans VALUES (1000)"), "23505");
+    rows(client, "REFRESH MATERIALIZED VIEW CONCURRENTLY dues; REFRESH MATERIALIZED VIEW highest");
+    assert_eq!(rows(client, "SELECT cents FROM dues WHERE due = 35.035"), ["1001"]);
+    assert_eq!(rows(client, "TABLE highest"), ["35.035"]);
+    let copy = "CREATE FUNCTION copied() RETURNS text LANGUAGE plpgsql AS 'DECLARE r shown_dues;
+        BEGIN SELECT * INTO r FROM shown_dues WHERE cents = 1001; RETURN r.due; END'; SELECT copied()";
+    assert_eq!(rows(client, copy), ["35.035"]);
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
+fn its_indexes_agree_with_calls_that_a_domain_now_decides() {
+    let cluster = with_old_types();
+    let client = &mut cluster.connect(0);
+    for (condition, index) in [
+        ("round(balance) = 5", ""),
+        ("pg_catalog.round(balance) = 4", "by_built_in"),
+        ("rounded(balance) = 5", "by_body"),
+        ("third(balance) = 1.42", "by_renamed"),
+    ] {
+        let question = format!("SELECT id FROM shown WHERE {condition}");
+        assert_eq!(rows(client, &question), ["4"], "{condition}");
+        assert!(rows(client, &format!("EXPLAIN {question}")).concat().contains(index), "{index}");
+    }
+}
+
+#[test]
+fn its_functions_are_found_by_the_text_that_made_them() {
+    let cluster = with_old_types();
+    let client = &mut cluster.connect(0);
+    let made = std::fs::read_to_string(repository("tests/last-release/old-types.sql")).unwrap();
+    for definition in made.lines().filter(|it| it.contains("%TYPE") && !it.contains("unused")) {
+        rows(client, &definition.replace("CREATE", "CREATE OR REPLACE").repeat(2));
+    }
+    assert_eq!(sqlstate(client, "DROP FUNCTION unused(eur)"), "42883");
+    for name in ["fee", "split", "unused"] {
+        rows(client, &format!("DROP FUNCTION {name}(shown.balance%TYPE)"));
+    }
+    rows(client, "CREATE FUNCTION fee(numeric) RETURNS int RETURN 1");
+    assert_eq!(sqlstate(client, "DROP FUNCTION fee(shown.balance%TYPE)"), "42883");
+}

@@ -253,8 +253,11 @@ fn columns_with_defaults(catalog: &Catalog) -> impl Iterator<Item = (u32, (&Tabl
 }
 
 fn defaults(viewer: &Viewer, rows: &mut Rows) {
+    let is_dump = viewer.path.names().iter().all(String::is_empty);
     for (oid, (table, position, column)) in columns_with_defaults(&viewer.catalog) {
-        row!(rows, oid: oid, adrelid: table.id, adnum: number(position), adbin: viewer.describer().default(column));
+        let mark = if column.is_virtual && is_dump { Column::VIRTUAL_MARK } else { "" };
+        let text = viewer.describer().default(column).map(|text| format!("{mark}{text}"));
+        row!(rows, oid: oid, adrelid: table.id, adnum: number(position), adbin: text);
     }
 }
 

@@ -38,7 +38,7 @@ impl Ddl<'_> {
         }
         let mut commands: Vec<_> = each!(statement.cmds, AlterTableCmd).collect();
         commands.sort_by_key(|command| pass(command));
-        if self.session.has_firings_on(found.id) {
+        if self.session.has_events_on(found.id) {
             return Err(pending_triggers("ALTER TABLE", self.catalog().name_of(found.id)));
         }
         let original = self.plain_table(found.id).ok();
@@ -326,7 +326,7 @@ impl Ddl<'_> {
                 column.default = self.default_from(&table, position, node).await?
             }
             (AtColumnDefault, _, None)
-            | (AtDropExpression, Some(ColumnDefault::Generated(_)), _) => column.default = None,
+            | (AtDropExpression, Some(ColumnDefault::Generated(_)), _) => (column.default, column.is_virtual) = (None, false),
             (AtDropExpression, ..) => {
                 let error = sql_error!(
                     OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -122,7 +122,7 @@ impl Ddl<'_> {
                 }
                 ConstrType::ConstrGenerated => {
                     table.columns[usize::from(position)].is_virtual =
-                        constraint.generated_kind == "v";
+                        constraint.generated_kind == "v" || self.was_dumped_as_virtual(constraint);
                     defaults.push(
                         self.generation_from(&table, position, required(&expression)?).await?,
                     );
@@ -181,6 +181,11 @@ impl Ddl<'_> {
         }
         let sequence = self.create_owned_sequence(table, position, &constraint.options).await?;
         Ok(ColumnDefault::Identity { sequence, always: constraint.generated_when == "a" })
+    }
+
+    fn was_dumped_as_virtual(&self, generation: &ast::Constraint) -> bool {
+        let clause = self.text.get(generation.location as usize..).and_then(|it| it.split_once('('));
+        clause.is_some_and(|(_, expression)| expression.starts_with(Column::VIRTUAL_MARK))
     }
 
     async fn generation_from(
@@ -369,7 +374,10 @@ impl Ddl<'_> {
         }
         for &(position, _) in &kept {
             self.retype_default(&table, position).await?;
-            self.retype_indexes(&mut table, position)?;
+            self.retype_indexes(&mut table, |index| index.reads.contains(&position))?;
+            if table.key_columns().contains(&position) {
+                super::index::check_key_type(&table.column(position).data_type)?;
+            }
         }
         for check in &table.checks {
             self.compile(&table, &check.expression, Purpose::Check, Some(&Type::Bool))?;
@@ -526,9 +534,10 @@ impl Ddl<'_> {
         Ok(())
     }
 
-    fn retype_indexes(&self, table: &mut Table, position: u16) -> Result<()> {
+    /// Gives the parts of some indexes the types that they have now. Their entries must then be made anew.
+    pub fn retype_indexes(&self, table: &mut Table, is_meant: impl Fn(&Index) -> bool) -> Result<()> {
         let mut indexes = table.indexes.clone();
-        for index in indexes.iter_mut().filter(|index| index.reads.contains(&position)) {
+        for index in indexes.iter_mut().filter(|index| is_meant(index)) {
             if let Some(predicate) = &index.predicate {
                 self.compile(table, predicate, Purpose::Index, Some(&Type::Bool))?;
             }
@@ -543,9 +552,6 @@ impl Ddl<'_> {
             }
         }
         table.indexes = indexes;
-        if table.key_columns().contains(&position) {
-            super::index::check_key_type(&table.column(position).data_type)?;
-        }
         Ok(())
     }
 }

@@ -73,6 +73,11 @@ impl Ddl<'_> {
                 required(&statement.relation)?.relname
             );
         };
+        let catalog = self.catalog();
+        let mut family = [&table].into_iter().chain(catalog.descendants_of(table.id));
+        if let Some(busy) = family.find(|it| self.session.has_events_on(it.id)) {
+            return Err(crate::trigger::pending_triggers("CREATE INDEX", &busy.name));
+        }
         let name = &statement.idxname;
         if !name.is_empty() && !self.take_name(table.schema, name, statement.if_not_exists).await? {
             return Ok(None);
@@ -81,7 +86,11 @@ impl Ddl<'_> {
         (index.name, index.unique, index.nulls_distinct) =
             (name.clone(), statement.unique, !statement.nulls_not_distinct);
         for element in each!(statement.index_params, IndexElem) {
-            let part = self.index_part(&table, method, element, &mut index.reads).await?;
+            let mut part = self.index_part(&table, method, element, &mut index.reads).await?;
+            if index.unique && let Some(cast) = cast_for_class(element, &part.data_type)? {
+                part = self.index_part(&table, method, &cast, &mut index.reads).await?;
+                part.operator_class = strings(&element.opclass).pop().map(str::to_owned);
+            }
             index.parts.push(part);
         }
         for element in each!(statement.index_including_params, IndexElem) {
@@ -367,7 +376,10 @@ impl Ddl<'_> {
             self.session.put(table);
             return Ok(());
         }
-        let old = table.clone();
+        let (old, catalog) = (table.clone(), self.catalog());
+        self.retype_indexes(&mut table, |index| {
+            built.contains(&index.id) && index.texts().any(|it| catalog.may_have_widened(&it.uses))
+        })?;
         for index in table.indexes.iter_mut().filter(|index| built.contains(&index.id)) {
             self.give_trees(&old, index)?;
             (index.ready, index.upkeep) = (true, Upkeep::Full);
@@ -376,6 +388,22 @@ impl Ddl<'_> {
         built.iter().for_each(|&id| table.old_calls.set(id, None));
         self.fill_indexes(table, built).await
     }
+}
+
+/// If an element's operator class is that of a string type with another equality: the element as a value of that type.
+fn cast_for_class(element: &ast::IndexElem, of: &Type) -> Result<Option<ast::IndexElem>> {
+    let class = strings(&element.opclass).pop().and_then(|it| it.split('_').next());
+    let to = match (of, class) {
+        (Type::Citext, Some("text" | "varchar")) => "text",
+        (Type::Citext | Type::Text | Type::Varchar(_), Some("bpchar")) => "bpchar",
+        _ => return Ok(None),
+    };
+    let value = match inner(&element.expr) {
+        Some(node) => tidepool_query::deparse_expression(node)?,
+        None => tidepool_types::quote_identifier(&element.name).into_owned(),
+    };
+    let node = Some(tidepool_query::parse_expression(&format!("({value})::{to}"))?);
+    Ok(Some(ast::IndexElem { name: String::new(), expr: Some(Box::new(ast::Node { node })), ..element.clone() }))
 }
 
 /// A nameless, ascending index with no id or tree yet.

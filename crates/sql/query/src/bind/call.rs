@@ -268,7 +268,29 @@ impl<'a> Binder<'a> {
             arguments.values.iter().try_for_each(|it| it.data_type.refuse_tid())?;
         }
         self.order_arguments(call, &mut arguments.values)?;
+        self.lift_rows(&self.functions_named(schema, name)?, &mut arguments, false)?;
         self.resolve(schema, name, arguments)
+    }
+
+    /// Makes a partition's row one of a table above it, if that is all that these functions take in its place.
+    fn lift_rows(
+        &mut self,
+        functions: &[&Arc<catalog::Function>],
+        arguments: &mut Arguments<'_>,
+        is_call: bool,
+    ) -> Result<()> {
+        for at in 0..arguments.values.len() {
+            let row = &arguments.values[at];
+            let of @ Type::Record(_) = &row.data_type else { continue };
+            let fitted = functions.iter().filter_map(|it| Candidate::fit(it, arguments, is_call));
+            let wanted = Vec::from_iter(fitted.map(|it| it.places[at].1.clone()));
+            if !wanted.iter().any(|it| it.same_as(of) || it.is_polymorphic() || *it == Type::RECORD)
+                && let Some(parent) = wanted.iter().find(|it| self.is_row_of_partition(of, it))
+            {
+                arguments.values[at] = self.cast(row.clone(), parent, CastContext::Implicit)?;
+            }
+        }
+        Ok(())
     }
 
     fn arguments<'n>(&mut self, call: &'n ast::FuncCall) -> Result<Arguments<'n>> {
@@ -530,11 +552,12 @@ impl<'a> Binder<'a> {
 
         self.in_level(|binder| {
             let clause = Clause::Plain("CALL arguments");
-            let arguments = binder.in_clause(clause, |binder| binder.arguments(call))?;
+            let mut arguments = binder.in_clause(clause, |binder| binder.arguments(call))?;
             if arguments.values.iter().any(|value| value.expr.has_subquery()) {
                 bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in CALL argument");
             }
             let defined = binder.functions_named(schema, name)?;
+            binder.lift_rows(&defined, &mut arguments, true)?;
             let chosen =
                 binder.choose_defined(name, &defined, &arguments, true).map_err(|mut error| {
                     error.message = error.message.replacen("function", "procedure", 1);
@@ -677,7 +700,12 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn defined_call(&mut self, chosen: Candidate, arguments: Arguments<'_>) -> Result<Call> {
+    fn defined_call(&mut self, mut chosen: Candidate, arguments: Arguments<'_>) -> Result<Call> {
+        if chosen.function.volatility == tidepool_types::Volatility::Immutable
+            && super::readers::may_read(self.catalog, &chosen.function)
+        {
+            Arc::make_mut(&mut chosen.function).may_read = true;
+        }
         let function = &chosen.function;
         if function.is_procedure {
             let error = sql_error!(WRONG_OBJECT_TYPE, "{} is a procedure", function.name);

@@ -141,7 +141,8 @@ impl Binder<'_> {
                 .admitted_row(Operation::Row(target.clone()).of(cast).typed(to.clone()))
                 .map(Some);
         }
-        let Some(cast) = Cast::find(&from, to, context) else {
+        let source = if self.is_row_of_partition(&from, to) { &Type::RECORD } else { &from };
+        let Some(cast) = Cast::find(source, to, context) else {
             let parent = self.catalog.table(ObjectId(from.oid())).and_then(|it| it.inherits);
             return match parent == Some(ObjectId(to.oid())) {
                 true => {
@@ -163,6 +164,11 @@ impl Binder<'_> {
             true => Ok(Some(expr.typed(to.clone()))),
             false => self.admitted_row(expr.typed(to.clone())).map(Some),
         }
+    }
+
+    pub(super) fn is_row_of_partition(&self, row: &Type, of_parent: &Type) -> bool {
+        let (Type::Record(Some(row)), Type::Record(Some(parent))) = (row, of_parent) else { return false };
+        self.catalog.ancestors_of(ObjectId(row.oid)).any(|it| it.id.0 == parent.oid)
     }
 
     /// A malformed literal is an error even if no row ever reaches it. One whose meaning depends

@@ -272,9 +272,9 @@ impl Binder<'_> {
             let mut keys = super::scope::fields(binder.catalog, row.clone())?;
             for key in &mut keys {
                 binder.use_sort_keys(std::slice::from_mut(&mut key.value))?;
-                key.value.collation = Derivation::Explicit(Collation::C);
+                (key.value.collation, key.domain) = (Derivation::Explicit(Collation::C), None);
             }
-            let of = super::scope::record_of(&keys);
+            let of = super::scope::record_of(binder.catalog, &keys);
             let keys = Operation::Row(of.clone())
                 .of(Vec::from_iter(keys.into_iter().map(|it| it.value.expr)));
             let keys = Operation::Case.of([row.expr.null_test(), Expr::NULL, keys]);

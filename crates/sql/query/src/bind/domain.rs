@@ -159,7 +159,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn domain_of_column(&self, column: &super::scope::Column) -> Option<ObjectId> {
-        column.domain.or_else(|| self.catalog.domain_of_column(column.origin?))
+        column.domain_in(self.catalog)
     }
 
     pub(super) fn shared_domain(

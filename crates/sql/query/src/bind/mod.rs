@@ -21,6 +21,7 @@ mod once;
 mod operator;
 mod overloads;
 mod partitions;
+mod readers;
 mod replica_identity;
 mod returning;
 mod sample;
@@ -106,6 +107,7 @@ pub struct Binder<'a> {
     subqueries: Vec<Subquery>,
     ctes: Vec<Cte>,
     partitioned: Vec<std::sync::Arc<tidepool_catalog::Table>>,
+    unfit_partitions: Vec<crate::plan::UnfitPartitions>,
     /// Counts the columns and casts of domains so far.
     domain_uses: usize,
     /// That of the cast, call, column or subquery that has just been bound.
@@ -236,6 +238,7 @@ impl<'a> Binder<'a> {
             subqueries: Vec::new(),
             ctes: Vec::new(),
             partitioned: Vec::new(),
+            unfit_partitions: Vec::new(),
             inferred: Vec::new(),
             inferred_bases: BTreeMap::new(),
             domain_uses: 0,
@@ -323,9 +326,9 @@ impl<'a> Binder<'a> {
         self.note_columns_read();
         self.needs.columns.sort_unstable();
         self.needs.columns.dedup();
-        let Binder { subqueries, ctes, labels, partitioned, bodies, .. } = self;
+        let Binder { subqueries, ctes, labels, partitioned, unfit_partitions, bodies, .. } = self;
         let mut program =
-            Program { root, outputs, subqueries, ctes, labels, partitioned, ..Program::default() };
+            Program { root, outputs, subqueries, ctes, labels, partitioned, unfit_partitions, ..Program::default() };
         program
             .for_each_mut(&mut |node| node.kind.each_expr_mut(&mut |it| bodies.replace_calls(it)));
         Ok((program, self.parameters, self.needs))

@@ -70,7 +70,10 @@ impl<'a> Binder<'a> {
         if let (Some(only), []) = (&fallback, &rivals[..]) {
             return Ok(only.clone());
         }
-        if may_be_built_in {
+        // A program for version 15 may have its own `uuidv7()`, and must go on getting that.
+        let gives_way = Function::is_newer(name)
+            && rivals.iter().any(|it| arguments.choose(name, &[&it.1]).is_ok());
+        if may_be_built_in && !gives_way {
             let signatures = self.built_in_signatures(name, arguments, &types).into_iter();
             rivals.extend(signatures.map(|it| (ObjectId::SYSTEM_SCHEMA, it, Overload::BuiltIn)));
         }

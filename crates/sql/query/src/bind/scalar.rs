@@ -3,7 +3,7 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, a_const::Val};
 use tidepool_types::{
-    CastContext, Context, RecordType, Result, SqlError, Text, Type, Value, bail, sql_error,
+    CastContext, Context, Result, SqlError, Type, Value, bail, sql_error,
 };
 
 use super::coerce::require_comparable;
@@ -355,22 +355,25 @@ impl Binder<'_> {
     }
 
     fn row(&mut self, row: &ast::RowExpr) -> Result<Typed> {
-        let values = self.row_items(&row.args)?;
-        let field = |(index, value): (usize, &Typed)| {
-            (Text::from(format!("f{}", index + 1)), value.data_type.clone())
-        };
-        let collations = values.iter().map(|it| it.collation.oid()).collect();
-        let of = RecordType::collated(values.iter().enumerate().map(field).collect(), collations);
-        let values = values.into_iter().map(|value| value.expr).collect();
+        let mut fields = self.row_columns(&row.args)?;
+        for (field, number) in fields.iter_mut().zip(1..) {
+            field.name = format!("f{number}").into();
+        }
+        let of = scope::record_of(self.catalog, &fields);
+        let values = fields.into_iter().map(|field| field.value.expr).collect();
         Ok(Expr::Apply(Operation::Row(of.clone()), values).typed(Type::Record(Some(of))))
     }
 
     pub(super) fn row_items(&mut self, items: &[ast::Node]) -> Result<Vec<Typed>> {
-        let mut values = Vec::new();
+        Ok(self.row_columns(items)?.into_iter().map(|column| column.value).collect())
+    }
+
+    fn row_columns(&mut self, items: &[ast::Node]) -> Result<Vec<Column>> {
+        let mut columns = Vec::new();
         for item in items {
-            values.extend(self.expand(inner(item)?)?.into_iter().map(|column| column.value));
+            columns.extend(self.expand(inner(item)?)?);
         }
-        Ok(values)
+        Ok(columns)
     }
 
     /// An item of a list in which `*`, `name.*` and `(row).*` stand for several.

@@ -118,6 +118,10 @@ impl Column {
         Column { name: name.into(), value, origin: None, domain: None, shown: None }
     }
 
+    pub fn domain_in(&self, catalog: &Catalog) -> Option<ObjectId> {
+        self.domain.or_else(|| catalog.domain_of_column(self.origin?))
+    }
+
     pub fn describe(&self) -> OutputColumn {
         let data_type = self.value.data_type.clone();
         OutputColumn {
@@ -166,13 +170,13 @@ impl Item {
         Ok(self)
     }
 
-    fn whole_row(&self) -> Typed {
+    fn whole_row(&self, catalog: &Catalog) -> Typed {
         if self.is_scalar {
             return self.columns[0].value.clone();
         }
         let of = match &self.row_type {
             Some(Type::Record(Some(of))) => of.clone(),
-            _ => self.result_row.clone().unwrap_or_else(|| record_of(&self.columns)),
+            _ => self.result_row.clone().unwrap_or_else(|| record_of(catalog, &self.columns)),
         };
         self.row_as(of)
     }
@@ -189,10 +193,11 @@ impl Item {
     }
 }
 
-pub fn record_of(columns: &[Column]) -> Arc<RecordType> {
+pub fn record_of(catalog: &Catalog, columns: &[Column]) -> Arc<RecordType> {
     let field = |column: &Column| (column.name.clone(), column.value.data_type.clone());
     let collations = columns.iter().map(|it| it.value.collation.oid()).collect();
-    RecordType::collated(columns.iter().map(field).collect(), collations)
+    let domains = columns.iter().map(|it| it.domain_in(catalog).map(|id| id.0)).collect();
+    RecordType::collated(columns.iter().map(field).collect(), collations).with_domains(domains)
 }
 
 impl Binder<'_> {
@@ -282,9 +287,9 @@ impl Binder<'_> {
         let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten();
         match item.filter(|item| {
             (item.row_type.is_some() || item.result_row.is_some())
-                && item.whole_row().expr == value.expr
+                && item.whole_row(self.catalog).expr == value.expr
         }) {
-            Some(item) => item.row_as(record_of(&item.columns)),
+            Some(item) => item.row_as(record_of(self.catalog, &item.columns)),
             None => value,
         }
     }
@@ -299,7 +304,7 @@ impl Binder<'_> {
         let NodeEnum::ColumnRef(reference) = written else { return None };
         let item = self.find_item(&syntax::strings(&reference.fields)).ok().flatten()?;
         let column = item.columns.iter().find(|it| it.name == name)?;
-        (!item.is_scalar && item.whole_row().expr == row.expr).then(|| column.clone())
+        (!item.is_scalar && item.whole_row(self.catalog).expr == row.expr).then(|| column.clone())
     }
 
     fn missing_item(&self, name: &str) -> SqlError {
@@ -335,7 +340,7 @@ impl Binder<'_> {
         }
         match *names {
             [name] => match self.find_unqualified(name)? {
-                None => Ok(self.find_item(names)?.map(|item| Column::new(name, item.whole_row()))),
+                None => Ok(self.find_item(names)?.map(|item| Column::new(name, item.whole_row(self.catalog)))),
                 found => Ok(found),
             },
             [ref qualifier @ .., name] => {
@@ -459,7 +464,7 @@ impl Binder<'_> {
         let names = syntax::strings(&reference.fields);
         let last = names.last().copied().unwrap_or_default();
         if syntax::ends_with_star(&reference.fields) {
-            let item = self.find_item(&names)?.map(Item::whole_row);
+            let item = self.find_item(&names)?.map(|item| item.whole_row(self.catalog));
             let row = item
                 .or(self.find_variable(&names)?.map(|it| it.value))
                 .ok_or_else(|| self.missing_item(last))?;

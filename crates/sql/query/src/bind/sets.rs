@@ -237,7 +237,8 @@ impl Binder<'_> {
         self.name_cte(name, state);
         let may_inline = definition.ctematerialized() != ast::CteMaterialize::Always
             && !matches!(node.kind, Kind::Recursive { .. })
-            && !node.is_volatile();
+            && !node.is_volatile()
+            && !node.must_run();
         if definition.ctematerialized() == ast::CteMaterialize::Never
             && may_inline
             && !recursive
@@ -280,7 +281,7 @@ impl Binder<'_> {
 
         let types = common_types(select, &seed, &step)?;
         for (number, (own, overall)) in (1..).zip(seed.columns.iter().zip(&types)) {
-            if own.value.data_type != *overall {
+            if tidepool_types::with_shared_domains(&own.value.data_type, overall).is_none() {
                 let (own, overall) = (own.value.data_type.to_sql(), overall.to_sql());
                 return Err(sql_error!(
                     DATATYPE_MISMATCH,

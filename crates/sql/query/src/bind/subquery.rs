@@ -59,11 +59,11 @@ impl Binder<'_> {
         let outer = query.node.outer_slots();
         // One that runs only once gives the same answer throughout, whatever it calls.
         let correlated = !outer.is_empty();
-        let volatile = query.node.is_volatile();
+        let (volatile, runs_once) = (query.node.is_volatile(), query.node.must_run());
         arguments.extend(outer.into_iter().map(Expr::Slot));
         self.subqueries.push(Subquery { form, node: query.node, outputs, correlated });
         let subquery =
-            Deferred::Subquery { id: self.subqueries.len() - 1, volatile: volatile && correlated };
+            Deferred::Subquery { id: self.subqueries.len() - 1, volatile: volatile && correlated, runs_once };
         Operation::Deferred(subquery).of(arguments)
     }
 
@@ -121,11 +121,29 @@ impl Binder<'_> {
     /// The only row of a subquery, as a record.
     pub(super) fn row_subquery(&mut self, link: &ast::SubLink) -> Result<Typed> {
         let (mut query, _) = self.subquery(link)?;
-        let (of, output) = (scope::record_of(&query.columns), self.new_slot("row"));
+        let (of, output) = (scope::record_of(self.catalog, &query.columns), self.new_slot("row"));
         let fields: Vec<_> = query.columns.iter().map(|column| column.value.expr.clone()).collect();
         query.node = query.node.projected(vec![(output, Operation::Row(of.clone()).of(fields))]);
         let row = self.register(SubqueryForm::Scalar, query, vec![output], Vec::new());
         Ok(row.typed(Type::Record(Some(of))))
+    }
+
+    /// A row that has only the value of a scalar subquery, as `finish` leaves it, or NULL if that finds no row.
+    pub fn counted_subquery(
+        &mut self,
+        link: &ast::SubLink,
+        finish: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let row = self.in_level(|it| it.in_clause(Clause::Standalone, |it| it.row_subquery(link)))?;
+        self.sharing(row, |binder, row| {
+            let Ok([mut only]) = <[_; 1]>::try_from(scope::fields(binder.catalog, row.clone())?) else {
+                bail!(SYNTAX_ERROR, "subquery must return only one column");
+            };
+            only.value = finish(binder, only.value)?;
+            let of = scope::record_of(binder.catalog, std::slice::from_ref(&only));
+            let found = Operation::Row(of.clone()).of([only.value.expr]);
+            Ok(Operation::Case.of([row.expr.null_test(), Expr::NULL, found]).typed(Type::Record(Some(of))))
+        })
     }
 
     /// `(a, b) op (query)`.

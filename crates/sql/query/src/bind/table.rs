@@ -295,7 +295,7 @@ impl Binder<'_> {
             trigger_conditions: conditions.collect::<Result<_>>()?,
             has_stable_trigger: table.triggers.iter().any(|trigger| {
                 let function = self.catalog.function(trigger.function);
-                function.is_some_and(|it| it.volatility == Volatility::Stable)
+                function.is_some_and(|it| it.volatility != Volatility::Volatile)
             }),
         })
     }

@@ -208,7 +208,7 @@ impl<'p> Run<'p> {
         has_waited: bool,
     ) -> Step<Value> {
         match deferred {
-            Deferred::Subquery { id, volatile } => {
+            Deferred::Subquery { id, volatile, .. } => {
                 self.subquery_answer(host, (*id, *volatile), answers.arguments(), has_waited)
             }
             _ if has_waited => match std::mem::take(&mut self.wait) {

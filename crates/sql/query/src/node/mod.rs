@@ -55,6 +55,9 @@ pub struct Program {
     pub partitioned: Vec<Arc<Table>>,
     /// The scans whose partitions are chosen by its parameters, and so are not among the plan's table locks.
     pub parameterized_scans: Vec<PartitionScan>,
+    /// Checked before any worker starts.
+    #[serde(skip)]
+    pub unfit_partitions: Vec<crate::plan::UnfitPartitions>,
     /// A name for each slot.
     pub labels: Vec<Text>,
 }
@@ -399,5 +402,15 @@ impl Node {
             node.kind.each_expr(&mut |expr| volatile |= expr.is_volatile());
         });
         volatile
+    }
+
+    /// See [`Expr::must_run`].
+    pub fn must_run(&self) -> bool {
+        let mut must = false;
+        self.for_each(&mut |node| {
+            must |= matches!(node.kind, Kind::With { is_volatile: true, .. });
+            node.kind.each_expr(&mut |expr| must |= expr.must_run());
+        });
+        must
     }
 }

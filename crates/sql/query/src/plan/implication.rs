@@ -161,7 +161,7 @@ fn follows(have: Comparison, want: Comparison, order: std::cmp::Ordering) -> boo
     }
 }
 
-fn opposite(test: Comparison) -> Comparison {
+pub(super) fn opposite(test: Comparison) -> Comparison {
     use Comparison::*;
     match test {
         Equal => NotEqual,

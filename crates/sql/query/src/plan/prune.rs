@@ -11,7 +11,7 @@ pub fn prune(node: &mut Node, needed: &Slots) {
     with_room(|| {
         match &mut node.kind {
             Kind::Project(columns) => {
-                columns.retain(|(slot, expr)| needed.contains(slot) || expr.is_volatile());
+                columns.retain(|(slot, expr)| needed.contains(slot) || expr.must_run());
                 if columns.is_empty() {
                     *node = node.inputs.remove(0);
                     return prune(node, needed);
@@ -20,7 +20,7 @@ pub fn prune(node: &mut Node, needed: &Slots) {
             Kind::Aggregate(aggregate) => aggregate.calls.retain(|call| {
                 let order = call.order.iter().map(|key| &key.expr);
                 let mut parts = call.arguments.iter().chain(&call.filter).chain(order);
-                needed.contains(&call.output) || parts.any(Expr::is_volatile)
+                needed.contains(&call.output) || parts.any(Expr::must_run)
             }),
             Kind::Join(join) if is_needless(join, &node.inputs[1], needed) => {
                 *node = node.inputs.remove(0);

@@ -106,11 +106,11 @@ impl TableLayout {
             || self.leaves.values().any(|leaf| leaf.may_read_tables())
     }
 
-    /// Whether writing a row may call a function that is declared to read at the statement's snapshot.
+    /// Whether writing a row may call a function that reads at the statement's snapshot.
     pub(crate) fn calls_stable(&self) -> bool {
         let is_stable = &mut |part: &Expr| {
             matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(function)), _)
-                if function.volatility == Volatility::Stable)
+                if function.may_read || function.volatility == Volatility::Stable)
         };
         self.has_stable_trigger
             || self.constraints().chain(&self.trigger_conditions).any(|expr| expr.any(is_stable))

@@ -359,13 +359,12 @@ impl<'call> Frame<'call> {
                 if let Some(plan) = expression.plan().filter(|plan| plan.writes()) {
                     self.routine.require_volatile(crate::dispatch::writing_command(plan))?;
                 }
-                let value = Box::pin(expression.evaluate(self.session, &self.values)).await?;
-                self.session.calls.constants.offer(&expression, &value);
+                let found = Box::pin(expression.find_value(self.session, &self.values)).await?;
                 if expression.has_subquery() {
-                    let is_implied =
-                        matches!(node, tidepool_query::NodeEnum::SubLink(it) if it.location < 0);
-                    self.row_count = u64::from(!(is_implied && value.is_null()));
+                    self.row_count = found.is_some().into();
                 }
+                let value = found.into();
+                self.session.calls.constants.offer(&expression, &value);
                 value
             }
         };

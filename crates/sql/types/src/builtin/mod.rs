@@ -171,9 +171,17 @@ pub fn listed_functions() -> Vec<(&'static Signature, Function)> {
     bound.collect()
 }
 
+/// Those of version 15, and after an empty line those that later ones added.
+const POSTGRES_NAMES: &str = include_str!("postgres_names.txt");
+
 /// Whether PostgreSQL has a function or operator of this name.
 pub(crate) fn is_missing(name: &str) -> bool {
-    include_str!("postgres_names.txt").split_ascii_whitespace().any(|known| known == name)
+    POSTGRES_NAMES.split_ascii_whitespace().any(|known| known == name)
+}
+
+pub(crate) fn is_newer(name: &str) -> bool {
+    let newer = POSTGRES_NAMES.rsplit("\n\n").next().unwrap_or_default();
+    newer.split_ascii_whitespace().any(|known| known == name)
 }
 
 impl Overload {

@@ -1,0 +1,180 @@
+//! Whether a write reaches a partition that refuses it, such as a published one with no replica identity.
+//!
+//! PostgreSQL asks each partition that it has not ruled out while planning, even if no row there matches. That depends on
+//! the parameters, so each run decides anew. One that it may have ruled out is asked here only once a row of it is written.
+
+use tidepool_catalog::ObjectId;
+use tidepool_types::{Comparison, Result, SqlError, Value};
+
+use super::implication::opposite;
+use super::partitions::test_in;
+use super::{implies, listed_values, simplify};
+use crate::expr::{Expr, Operation, Slots};
+use crate::node::{Kind, Node, TableSlots};
+use crate::parse::with_room;
+use crate::partitions::Partitions;
+
+/// Of the ways in which the ORs can be true.
+const MAX_CASES: usize = 64;
+const MAX_SIZE: usize = 300;
+
+#[derive(Clone, Debug)]
+pub struct UnfitPartitions {
+    of: TableSlots,
+    refusals: Vec<(ObjectId, SqlError)>,
+    /// Those of the whole statement, as if all had to hold at once.
+    conditions: Vec<Expr>,
+    /// Columns of which a planner knows nothing but what the conditions say.
+    free: Slots,
+}
+
+impl UnfitPartitions {
+    pub fn new<'n>(
+        of: &TableSlots,
+        refusals: Vec<(ObjectId, SqlError)>,
+        trees: impl Iterator<Item = &'n Node>,
+    ) -> UnfitPartitions {
+        let (mut conditions, mut computed) = (Vec::new(), Vec::new());
+        let mut free = Slots::from_iter(of.all());
+        for tree in trees {
+            tree.for_each(&mut |node| match &node.kind {
+                Kind::Filter(own) => conditions.extend_from_slice(own),
+                Kind::Join(join) => conditions.extend_from_slice(&join.conditions),
+                Kind::Project(columns) => computed.extend(columns.iter().rev()),
+                Kind::Scan(scan) if scan.of.table.partitioning.is_none() => free.extend(scan.of.all()),
+                _ => {}
+            });
+        }
+        // A view gives the table's columns new slots. Each node has come before its inputs.
+        for (slot, value) in computed.into_iter().filter(|it| it.1.size() <= MAX_SIZE) {
+            if is_small(&conditions) {
+                replace_in(&mut conditions, |it| (it.as_slot() == Some(*slot)).then(|| value.clone()));
+            }
+        }
+        UnfitPartitions { of: of.clone(), refusals, conditions, free }
+    }
+
+    pub fn check(&self, parameters: &[Value]) -> Result<()> {
+        let Some(partitions) = self.of.partitions.as_ref().filter(|_| is_small(&self.conditions)) else {
+            return Ok(());
+        };
+        let mut cases = vec![self.conditions.clone()];
+        replace_in(&mut cases[0], |it| match it {
+            Expr::Parameter(at) => parameters.get(*at).cloned().map(Expr::Constant),
+            _ => None,
+        });
+        for _ in 0..MAX_CASES {
+            let Some(case) = cases.pop() else { break };
+            let Some(case) = with_room(|| settled(case)) else { continue };
+            if let Some((at, choices)) = (0..case.len()).find_map(|at| Some((at, choices_in(&case[at])?))) {
+                cases.extend(choices.into_iter().map(|it| [&case[..at], &[it], &case[at + 1..]].concat()));
+            } else if let Some(refusal) = self.refusal_under(&case, partitions) {
+                return Err(refusal.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// That of a partition which these conditions surely leave in.
+    fn refusal_under(&self, conditions: &[Expr], partitions: &Partitions) -> Option<&SqlError> {
+        let of = &self.of;
+        let reads = |it: &Expr, columns: &[u16]| it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot));
+        // IN and EXISTS become joins, through which constants pass.
+        if conditions.iter().any(|it| it.reads(|slot| it.subquery().is_some() || !self.free.contains(&slot))) {
+            return None;
+        }
+        let own = || conditions.iter().filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)));
+        // PostgreSQL calls an IMMUTABLE function while it plans.
+        if conditions.iter().any(Expr::calls_functions) || own().any(|it| !it.reads(|_| true)) {
+            return None;
+        }
+        let mut tests = Vec::new();
+        for router in partitions.routers.values() {
+            let key = &router.table.partitioning.as_ref()?.reads;
+            for condition in own().filter(|it| reads(it, key)) {
+                // Our pruning is as sharp as PostgreSQL's only in the simple cases.
+                let [part] = &router.key[..] else { return None };
+                if part.as_slot().is_some() && is_opaque(condition) {
+                    continue;
+                }
+                let test = test_in(condition, part, of)?;
+                tests.push((test.value.as_constant()?.clone(), test));
+            }
+        }
+        let left = partitions.prune(of.table.id, &Vec::from_iter(tests.iter().map(|it| (&it.1, it.0.clone()))));
+        let is_reached = |id: &ObjectId| {
+            let table = &partitions.leaves[id].table;
+            let mut required = table.live_columns().filter(|it| it.1.not_null);
+            !table.checks.iter().any(|check| own().any(|it| reads(it, &check.reads)))
+                && !required.any(|(at, _)| implies(conditions, &[Expr::Slot(of.column(at)).null_test()]))
+        };
+        self.refusals.iter().find(|it| left.contains(&it.0) && is_reached(&it.0)).map(|it| &it.1)
+    }
+}
+
+fn is_small(conditions: &[Expr]) -> bool {
+    conditions.len() <= MAX_SIZE && conditions.iter().map(Expr::size).sum::<usize>() <= MAX_SIZE
+}
+
+fn replace_in(conditions: &mut [Expr], mut replacement: impl FnMut(&Expr) -> Option<Expr>) {
+    conditions.iter_mut().for_each(|it| it.replace(&mut replacement));
+}
+
+/// With each `column = constant` applied to the other conditions. `None` if they can't all hold.
+fn settled(mut open: Vec<Expr>) -> Option<Vec<Expr>> {
+    let mut all = Vec::new();
+    loop {
+        open.iter_mut().try_for_each(simplify).ok()?;
+        open = open.into_iter().map(without_not).flat_map(Expr::into_conjuncts).collect();
+        let fixed = |it: &Expr| {
+            let (side, _, value) = it.comparisons().find(|it| it.1 == Comparison::Equal && it.2.as_constant().is_some())?;
+            Some((side.clone(), value.clone()))
+        };
+        let Some((at, (side, value))) = (0..open.len()).find_map(|at| Some((at, fixed(&open[at])?))) else { break };
+        all.push(open.remove(at));
+        replace_in(&mut open, |it| (*it == side).then(|| value.clone()));
+    }
+    all.extend(open);
+    let is_refuted = |it: &Expr| implies(&all, &[it.clone().negated()]);
+    (!all.iter().any(is_refuted)).then_some(all)
+}
+
+/// With its NOTs moved inward, as far as they go.
+fn without_not(condition: Expr) -> Expr {
+    use Operation::{And, Compare, Not, Or};
+    let all = |parts: &[Expr]| Vec::from_iter(parts.iter().map(|it| without_not(it.clone().negated())));
+    match condition {
+        Expr::Apply(joint @ (And | Or), parts) => joint.of(Vec::from_iter(parts.into_iter().map(without_not))),
+        Expr::Apply(Not, ref inner) => match &inner[0] {
+            Expr::Apply(Not, twice) => without_not(twice[0].clone()),
+            Expr::Apply(And, parts) => Or.of(all(parts)),
+            Expr::Apply(Or, parts) => And.of(all(parts)),
+            Expr::Apply(Compare(test), sides) => Compare(opposite(*test)).of(sides.clone()),
+            _ => condition,
+        },
+        _ => condition,
+    }
+}
+
+/// Whether it compares two columns, or a sum or the like. No partition is pruned by that.
+fn is_opaque(condition: &Expr) -> bool {
+    condition.comparisons().any(|(side, _, other)| {
+        side.reads(|_| true) && (other.reads(|_| true) || matches!(side, Expr::Apply(Operation::Integer(..), _)))
+    })
+}
+
+/// Of an OR, a `<>` or a list of values.
+fn choices_in(condition: &Expr) -> Option<Vec<Expr>> {
+    match condition {
+        Expr::Apply(Operation::Or, choices) => return Some(choices.clone()),
+        Expr::Apply(Operation::Compare(Comparison::NotEqual), sides) => {
+            let tests = [Comparison::Less, Comparison::Greater];
+            return Some(tests.map(|it| Operation::Compare(it).of(sides.clone())).into());
+        }
+        _ => {}
+    }
+    let side = condition.arguments().first()?;
+    let Value::Array(list) = listed_values(condition, side)?.as_constant()? else { return None };
+    let equals = |it: &Value| Operation::Compare(Comparison::Equal).of([side.clone(), Expr::Constant(it.clone())]);
+    Some(list.elements.iter().take(MAX_CASES).map(equals).collect())
+}

@@ -1,0 +1,16 @@
+# The check of replica identities guessed which partitions a write reaches
+
+Area: statements. Kind: wrong. Outcome: fixed.
+
+Found by tests of [the last fix](empty-partition-needs-no-replica-identity.md): `answers/statement_of_no_rows_needs_a_replica_identity.py` and `answers/update_of_no_rows_ignores_a_replica_identity.py`.
+`UPDATE ONLY root` and `WHERE n = NULL` got 55000, and `WHERE id < 50` did not.
+
+**Cause.** The binder looked only at which columns the conditions read. It knows no parameter, and literals become parameters.
+
+**Fix.** Each run decides with its values (`plan/unfit_partitions.rs`). It splits ORs and lists into cases, drops those that contradict themselves, and prunes by the rest.
+Of 1,200 random writes to empty tables, PostgreSQL 15 refused 718, and we refuse 509 of those and no other. The rest have conditions by which PostgreSQL might prune and we can't,
+such as NOT IN, a subquery or a join with VALUES. They fail only at a row of the partition, so no such row is ever written.
+
+**Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`.
+
+**Cost.** None unless a published partition lacks an identity.

@@ -1,0 +1,13 @@
+# A volatile subquery that reads no outer row was dropped, or ran twice
+
+Area: statements. Kind: wrong. Outcome: fixed.
+
+A lead of the review of `69d893fa`. `SELECT count(*) FROM (SELECT (SELECT pay())) s` did not pay, and in a WITH query that is NOT MATERIALIZED it paid for each reader.
+
+**Cause.** It counts as STABLE, since it has one value throughout a statement.
+
+**Fix.** `Expr::must_run` tells it apart, and both rewrites ask that.
+
+**Test.** The scenario `unread-subqueries.txt`, and `no_rewrite_changes_an_answer_or_how_often_a_function_runs`.
+
+**Cost.** None.
