@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
+Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -573,6 +573,7 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 |---|---|---|
 | wrong | [A copied definition outlived what it named](copied-definition-outlived-what-it-named.md) | fixed |
 | wrong | [DDL overlooked other connections' temporary objects](ddl-overlooked-temporary-objects.md) | fixed |
+| wrong | [A dump made a virtual column a stored one](dump-made-a-virtual-column-stored.md) | fixed |
 | wrong | [A dump paired new definitions with old rows](dump-pairs-new-definitions-with-old-rows.md) | fixed |
 | wrong | [The first fixes of rows and catalogs across migrations left or made four bugs](first-fixes-of-rows-across-migrations.md) | fixed |
 | wrong | [A foreign key trusted an index that lacked its rows](foreign-key-read-the-wrong-index.md) | fixed |
@@ -699,6 +700,7 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [An early check let a cascade take a statement's new rows](early-check-let-a-cascade-take-new-rows.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
+| wrong | [A field of a query's row lost its domain](field-of-a-row-lost-its-domain.md) | fixed |
 | wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
 | wrong | [Fixes of small answers and of EXCLUSIVE MODE brought four bugs](fixes-of-small-answers-brought-bugs.md) | fixed |
 | wrong | [Fixes of the binder and of copied definitions brought five bugs](fixes-of-the-binder-brought-bugs.md) | fixed |
@@ -710,6 +712,7 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |
 | wrong | [hstore of a row with a constant timestamptz was folded into a shared plan](hstore-of-a-row-was-folded.md) | fixed |
 | wrong | [width_bucket, DISTINCT aggregates and the order of jsonb ignored an ICU collation](icu-collation-was-ignored.md) | fixed |
+| wrong | [An IMMUTABLE function that reads a table saw a later commit](immutable-function-saw-a-later-commit.md) | fixed |
 | wrong | [A DELETE left an index entry behind if an IMMUTABLE function had changed its answer](index-of-a-function-that-is-not-immutable.md) | fixed |
 | wrong | [Inlining a SQL function changed what a statement meant](inlining-changed-a-statements-meaning.md) | fixed |
 | wrong | [Partitions by ranges of jsonb ignored the database's ICU collation](jsonb-ranges-ignore-icu.md) | refused |
@@ -721,6 +724,7 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A WITH query in a view ran once for each row of a join](nested-with-runs-for-each-row.md) | fixed |
 | wrong | [An ALTER TYPE that changed only the collation did not check a CHECK again](new-collation-left-a-check-unchecked.md) | fixed |
 | wrong | [A new row passed for one that had moved](new-row-passed-for-a-moved-one.md) | fixed |
+| wrong | [A built-in of PostgreSQL 16 to 18 hid a user's function](newer-built-in-hid-a-users-function.md) | fixed |
 | wrong | [`information_schema` called no view updatable](no-view-is-called-updatable.md) | fixed |
 | wrong | [Some oddities of PostgreSQL give another answer here](oddities-are-not-followed.md) | fixed |
 | wrong | [An index of the last release missed rows after the fixes of collations](old-index-no-longer-matches.md) | fixed |
@@ -740,9 +744,11 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
 | wrong | [After a rename, DDL missed another connection's temporary view](rename-hides-a-temporary-view.md) | fixed |
 | wrong | [A replaced function revived a stale index](replaced-function-revived-a-stale-index.md) | fixed |
+| wrong | [The check of replica identities guessed which partitions a write reaches](replica-identity-went-by-a-guess.md) | fixed |
 | wrong | [`old.tableoid` and `new.tableoid` named the parent](returning-named-the-parent.md) | fixed |
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
+| wrong | [ROW_COUNT missed a row that had a NULL](row-count-missed-a-null.md) | fixed |
 | wrong | [A row moved out of a partitioned table that a foreign key refers to, and left orphans](row-left-a-referenced-subtree.md) | fixed |
 | wrong | [The row of a function in FROM lost its type](row-of-a-function-lost-its-type.md) | fixed |
 | wrong | [A row parameter skipped its domains after DDL](row-parameter-skips-its-domains.md) | fixed |
@@ -762,10 +768,12 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [Another connection could drop what a temporary object needed](temporary-object-loses-its-ground.md) | fixed |
 | wrong | [A total over a sorted view counted only one page](total-over-a-sorted-view.md) | fixed |
 | wrong | [Two volatile calls became one](two-volatile-calls-become-one.md) | fixed |
+| wrong | [A unique index ignored the equality of its operator class](unique-index-ignored-its-operator-class.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
+| wrong | [An upgrade kept a call's old type in indexes and views](upgrade-kept-a-calls-old-type.md) | fixed |
 | wrong | [An upgrade left an index on a mended function stale](upgrade-leaves-a-function-index-stale.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index in another time zone](upgrade-rebuilt-a-sound-index-in-another-zone.md) | fixed |
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
@@ -773,6 +781,7 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A volatile key was computed twice](volatile-key-computed-twice.md) | fixed |
 | wrong | [A percentile of a volatile row lost its collation](volatile-row-loses-its-collation.md) | fixed |
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
+| wrong | [A volatile subquery that reads no outer row was dropped, or ran twice](volatile-subquery-was-dropped.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
 | stop | [A regular expression with thousands of groups took gigabytes and a minute](groups-of-a-regular-expression-take-gigabytes.md) | fixed |
@@ -802,12 +811,14 @@ Of 776: 749 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
 | promise | [Clients could not begin with TLS, or ask for protocol 3.2](newer-client-options-are-refused.md) | fixed |
 | promise | [A parent could not be altered while its child awaited a deferred check](parent-is-not-altered-before-a-deferred-check.md) | fixed |
+| promise | [A partition's row could not be passed as its parent's](partitions-row-was-not-its-parents.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
 | promise | [A second Execute of a RESET portal closed the connection](second-execute-of-a-reset-hangs-up.md) | fixed |
 | promise | [A few statements that PostgreSQL turns down were run](statement-that-postgresql-turns-down.md) | fixed |
 | promise | [A setting that is on or off took no prefix of those words](switch-took-no-prefix.md) | fixed |
 | promise | [Ninety unusual valid statements fail with an error other than 0A000](unusual-statements-get-other-errors.md) | left |
+| promise | [An upgraded function was not found by the text that made it](upgraded-function-lost-its-signature.md) | fixed |
 | promise | [An upsert failed for a row that its condition leaves alone](upsert-checks-a-policy-before-its-condition.md) | fixed |
 | promise | [USING INDEX said that another table's index does not exist](using-index-of-another-table.md) | fixed |
 | promise | [Some valid statements got an error other than 0A000](valid-statements-got-other-errors.md) | fixed |

@@ -15,3 +15,6 @@ trigger is 0A000.
 
 Tests: `regression/rules.rs`, `crates/sql/pgwire/tests/scenarios/alone/valid-statements.txt`, which failed on
 `01ec486`, and `unlike/refusals.txt`.
+
+Rules that named their lines still allowed any answer. Now each allows the one in `answers.txt`, or the same rows in another order, or for oids and the like any rows
+in the same columns. Of those under "the order of rows" and "a limit of its own", none hid a wrong row. [One other did](volatile-subquery-was-dropped.md).

@@ -24,3 +24,12 @@ CREATE VIEW shown (id, balance) AS TABLE accounts;
 CREATE FUNCTION fee(amount shown.balance%TYPE) RETURNS shown.balance%TYPE LANGUAGE sql AS 'SELECT 1';
 CREATE FUNCTION split(amount shown.balance%TYPE, OUT half shown.balance%TYPE, OUT n int) LANGUAGE sql AS 'SELECT 1, 1';
 CREATE FUNCTION unused(amount shown.balance%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1';
+
+CREATE DATABASE held;
+\c held
+CREATE TABLE rates AS SELECT 2 AS rate;
+CREATE FUNCTION due(cents anycompatible, fee anycompatible DEFAULT 1) RETURNS int IMMUTABLE LANGUAGE plpgsql
+    AS 'BEGIN RETURN cents * (SELECT rate FROM public.rates) + fee; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+CREATE TABLE loans AS SELECT 7 AS cents;
+CREATE INDEX ON loans (due(cents));
+BEGIN; ALTER TABLE rates ADD note text; PREPARE TRANSACTION 'rates';

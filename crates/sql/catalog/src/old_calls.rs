@@ -201,7 +201,8 @@ fn has_polymorphic_default(function: &Function) -> bool {
 
 fn may_have_changed(function: &Function) -> bool {
     has_polymorphic_default(function)
-        || tidepool_types::Function::exists(&function.name) && tidepool_types::Function::is_newer(&function.name)
+        || tidepool_types::Function::exists(&function.name)
+            && tidepool_types::Function::is_newer(&function.name)
         || function.language == Language::PlPgSql && may_name_a_record_like_a_block(function)
 }
 

@@ -47,7 +47,8 @@ pub struct Found {
 }
 
 pub(crate) fn trusted(mut environment: Environment) -> Environment {
-    (environment.viewer.role, environment.viewer.path) = (ObjectId::FIRST_ROLE, SearchPath::stored());
+    (environment.viewer.role, environment.viewer.path) =
+        (ObjectId::FIRST_ROLE, SearchPath::stored());
     environment.confinement = tidepool_query::Confinement::Off;
     environment
 }
@@ -553,7 +554,11 @@ impl<'a> Ddl<'a> {
             catalog.find_functions_that(&self.path, name.schema, name.name, |function| {
                 let are_meant = |mut own: Vec<Parameter>| {
                     if !function.has_only_new_calls {
-                        crate::function::restore_domains(own.iter_mut(), types.iter().map(|it| it.1), &lost);
+                        crate::function::restore_domains(
+                            own.iter_mut(),
+                            types.iter().map(|it| it.1),
+                            &lost,
+                        );
                     }
                     Parameter::are_of(own.iter(), &types)
                 };

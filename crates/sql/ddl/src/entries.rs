@@ -31,7 +31,7 @@ entries! {
         = crate::store_query;
     /// Runs one of [`crate::catalog_functions`].
     fn call_catalog_function(name: &'a str, arguments: &'a [Value]) -> Value = crate::call_function;
-    /// For a superuser's session. Given the `failure` of a try that would fail again, it only records that.
+    /// For a superuser's session that has the database's upgrade lock. Given the `failure` of a try that would fail again, it only records that.
     fn upgrade(step: UpgradeStep, failure: Option<&'a SqlError>) -> () = crate::upgrade::take_step;
     fn store_chunks(team: &'a Team, brief: &'a [u8]) -> () = crate::copy::store_chunks;
     fn build_share(team: &'a Team, brief: &'a [u8]) -> () = crate::bulk::build_share;

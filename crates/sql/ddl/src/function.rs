@@ -73,12 +73,17 @@ impl Ddl<'_> {
     }
 
     /// Releases before format 12 took `relation.column%TYPE` for its base type, unless the relation was a table.
-    pub fn domains_once_lost<'t>(&self, types: impl Iterator<Item = &'t ast::TypeName>) -> Vec<ObjectId> {
+    pub fn domains_once_lost<'t>(
+        &self,
+        types: impl Iterator<Item = &'t ast::TypeName>,
+    ) -> Vec<ObjectId> {
         let catalog = self.catalog();
         let lost = |written: &ast::TypeName| {
             let [ref schema @ .., relation, _] = strings(&written.names)[..] else { return None };
-            let relation = catalog.resolve_relation(&self.path, schema.last().copied(), relation).ok()?;
-            let (_, domain) = tidepool_query::resolve_declared_type(&self.environment(), written).ok()?;
+            let relation =
+                catalog.resolve_relation(&self.path, schema.last().copied(), relation).ok()?;
+            let (_, domain) =
+                tidepool_query::resolve_declared_type(&self.environment(), written).ok()?;
             domain.filter(|_| catalog.table(relation.id()).is_none())
         };
         types.filter(|it| it.pct_type).filter_map(lost).collect()
@@ -132,8 +137,10 @@ impl Ddl<'_> {
             let mut old = old.clone();
             if !old.has_only_new_calls {
                 restore_domains(old.parameters.iter_mut(), declared.iter().copied(), lost_domains);
-                if old.result_domain.is_none() && result_domain.is_some_and(|it| lost_domains.contains(&it))
-                    && let (Returns::Value(own), Returns::Value(new)) = (&old.returns, &function.returns)
+                if old.result_domain.is_none()
+                    && result_domain.is_some_and(|it| lost_domains.contains(&it))
+                    && let (Returns::Value(own), Returns::Value(new)) =
+                        (&old.returns, &function.returns)
                     && own.same_as(new)
                 {
                     (old.returns, old.result_domain) = (function.returns.clone(), result_domain);

@@ -54,7 +54,8 @@ impl Ddl<'_> {
             check_concurrent(table, was_populated, statement.skip_data)?;
         }
         let view = &required(&table.materialized)?.view;
-        let has_widened = crate::upgrade::widen(&self.trusted_environment(), view, &mut table.columns);
+        let has_widened =
+            crate::upgrade::widen(&self.trusted_environment(), view, &mut table.columns);
         if has_widened {
             self.lock_table(found.id, Excluded::Everyone).await?;
             self.retype_indexes(table, |_| true)?;

@@ -97,7 +97,10 @@ pub async fn take_step(
         }
         (Work::ReverseTrees, None) => Box::pin(ddl.add_reverse_trees(step.table)).await,
         (Work::Types, None) => {
-            let view = ddl.catalog().view(step.table).and_then(|it| widened(&ddl.trusted_environment(), it));
+            let view = ddl
+                .catalog()
+                .view(step.table)
+                .and_then(|it| widened(&ddl.trusted_environment(), it));
             view.into_iter().for_each(|view| ddl.session.put(view));
             Ok(())
         }
@@ -125,7 +128,9 @@ impl Ddl<'_> {
     async fn claim(&self, step: UpgradeStep) -> Result<bool> {
         let is_due = |catalog: &Catalog| {
             catalog.table(step.table).is_some_and(|it| steps_of(catalog, it).any(|it| it == step))
-                || catalog.view(step.table).is_some_and(|it| widened(&self.trusted_environment(), it).is_some())
+                || catalog
+                    .view(step.table)
+                    .is_some_and(|it| widened(&self.trusted_environment(), it).is_some())
         };
         let mode = tidepool_txn::TableLockMode::Exclusive;
         let catalog = self.session.current().await?;

@@ -273,7 +273,10 @@ impl Expr {
     pub fn must_run(&self) -> bool {
         self.is_volatile()
             || self.any(&mut |part| {
-                matches!(part, Expr::Apply(Operation::Deferred(Deferred::Subquery { runs_once: true, .. }), _))
+                matches!(
+                    part,
+                    Expr::Apply(Operation::Deferred(Deferred::Subquery { runs_once: true, .. }), _)
+                )
             })
     }
 
@@ -336,7 +339,8 @@ impl Expr {
             Expr::Apply(Operation::Deferred(deferred), _) => match deferred {
                 Deferred::Fold(_) => true,
                 Deferred::Function(function) => {
-                    function.may_read || (least..Volatility::Volatile).contains(&function.volatility)
+                    function.may_read
+                        || (least..Volatility::Volatile).contains(&function.volatility)
                 }
                 Deferred::Host(function) => function.name.ends_with("_current_snapshot"),
                 Deferred::Subquery { .. } | Deferred::NextValue(_) | Deferred::Sequence(..) => {

@@ -76,7 +76,12 @@ impl Expression {
             let domain = of.domain_of_field(0).map(ObjectId).filter(|_| target.is_none());
             let data_type = of.fields[0].1.clone();
             data_type.refuse_tid()?;
-            return Ok(Expression { domain, data_type, is_in_row: true, ..Expression::finish(binder, row)? });
+            return Ok(Expression {
+                domain,
+                data_type,
+                is_in_row: true,
+                ..Expression::finish(binder, row)?
+            });
         }
         let bound = binder.standalone(node, Clause::Standalone)?;
         let domain = binder.domain_of_node(node).filter(|_| target.is_none());

@@ -16,6 +16,8 @@ pub(crate) struct Alarm {
     pub lock_timeout: Cell<Option<Duration>>,
     /// The transaction runs again because a lock timed out, so it has done its waiting.
     pub has_waited: Cell<bool>,
+    /// A lock's timeout counts as the statement's, which no WHEN OTHERS catches.
+    lock_ends_statement: bool,
     /// How long the next statement has already waited to begin.
     pub queued_for: Cell<Duration>,
     deadline: Cell<Option<Instant>>,
@@ -29,6 +31,15 @@ pub(crate) struct Alarm {
 impl Alarm {
     pub fn raising(interrupt: Arc<Interrupt>) -> Alarm {
         Alarm { interrupt, ..Alarm::default() }
+    }
+
+    /// For work that must end once it has waited so long for a lock, whatever its functions set or catch.
+    pub fn for_locks(interrupt: Arc<Interrupt>, patience: Duration) -> Alarm {
+        Alarm {
+            lock_timeout: Cell::new(Some(patience)),
+            lock_ends_statement: true,
+            ..Alarm::raising(interrupt)
+        }
     }
 
     /// Forgets a timeout that came too late for the last statement. A cancel request stays, since
@@ -94,7 +105,12 @@ impl Alarm {
             // As in PostgreSQL, each row has the whole time.
             let since = self.interrupt.row_wait_start().map_or(since, |start| start.max(since));
             let patience = if self.has_waited.get() { timeout / 8 } else { timeout };
-            Some((since + patience, EngineError::LockTimeout))
+            let reason = if self.lock_ends_statement {
+                EngineError::StatementTimeout
+            } else {
+                EngineError::LockTimeout
+            };
+            Some((since + patience, reason))
         });
         let is_raised = || self.interrupt.check().is_err();
         for_statement.into_iter().chain(for_lock).min_by_key(|(at, _)| *at).filter(|_| !is_raised())

@@ -11,6 +11,7 @@ use tidepool_query::{Host, OutputColumn};
 use tidepool_txn::{EngineError, Interrupt, TableLockMode};
 use tidepool_types::{Context, Result, SqlError, Value};
 
+use crate::alarm::Alarm;
 use crate::shared::despite_recovery;
 use crate::{Client, Formats, Identity, Session, Severity};
 
@@ -19,8 +20,7 @@ const SETTINGS: [(&str, &str); 6] = [
     ("role", "none"),
     ("transaction_timeout", "0"),
     ("statement_timeout", "0"),
-    // A function may read a table that a prepared transaction holds, which someone must log in to finish.
-    ("lock_timeout", "1s"),
+    ("lock_timeout", "0"),
     ("session_replication_role", "origin"),
     ("tidepool.confine_code", "on"),
 ];
@@ -30,6 +30,8 @@ const OWNERS_SETTINGS: [&str; 4] = ["search_path", "timezone", "datestyle", "int
 const TRIES: usize = 3;
 /// Lets a short transaction leave a table.
 const PAUSE: Duration = Duration::from_millis(25);
+/// For a table that a function reads. Its holder may be a prepared transaction, which someone must log in to finish.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Session {
     /// The first connection to a database has the work done, and those that come meanwhile wait for it.
@@ -39,7 +41,7 @@ impl Session {
             return;
         }
         let mut problem = None;
-        for step in upgrade_steps(tidepool_query::Host::environment(self)) {
+        for step in upgrade_steps(self.environment()) {
             let tries = if problem.is_none() { TRIES } else { 1 };
             problem = problem.or(self.upgrade_aside(step, tries).await.err());
         }
@@ -70,7 +72,9 @@ impl Session {
             cancel_secret: random().into(),
             seed: [random(), random()].as_flattened().try_into().expect("it has 32 bytes"),
         };
-        let mut settings = owners_settings(&self.catalog.last_seen(), step.table).filter(|_| step.only_rebuilds_an_index()).unwrap_or_default();
+        let mut settings = owners_settings(&self.catalog.last_seen(), step.table)
+            .filter(|_| step.only_rebuilds_an_index())
+            .unwrap_or_default();
         settings.extend(SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())));
         let mut own = Session::start(&self.thread, Rc::new(NoClient), identity, &settings).await?;
         let interrupt = own.interrupt().clone();
@@ -101,8 +105,9 @@ impl Session {
                 despite_recovery(async || self.catalog.current().await).await?;
                 self.begin(None).await?;
                 // Another connection's step may take long, so this wait alone has no timeout.
-                let (lock, alarm) = (self.login.database.upgrade_lock(), self.alarm.clone());
+                let lock = self.login.database.upgrade_lock();
                 self.transaction().hold_table_lock(lock, TableLockMode::Exclusive, true).await?;
+                let alarm = Alarm::for_locks(self.interrupt().clone(), LOCK_PATIENCE);
                 alarm.watch(pin!(tidepool_ddl::upgrade(self, step, failure))).await?;
                 tidepool_base::await_apart!(self.commit())
             };

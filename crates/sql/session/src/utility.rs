@@ -196,8 +196,15 @@ impl Session {
         let (is_alone, mut notices) =
             (caller == Caller::Client && !self.block.is_in_block(), Vec::new());
         let _current = self.transaction().view().make_current();
-        let tag =
-            tidepool_ddl::execute(self, node, &prepared.parsed.source, prepared.parsed.span.clone(), is_alone, &mut notices).await;
+        let tag = tidepool_ddl::execute(
+            self,
+            node,
+            &prepared.parsed.source,
+            prepared.parsed.span.clone(),
+            is_alone,
+            &mut notices,
+        )
+        .await;
         for notice in &notices {
             let is_warning = ["01", "55"].contains(&&notice.state.as_str()[..2]);
             self.notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);

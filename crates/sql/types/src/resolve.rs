@@ -450,9 +450,13 @@ pub fn with_shared_domains(left: &Type, right: &Type) -> Option<Type> {
                 let name = (own.0 == other.0).then(|| own.0.clone())?;
                 Some((name, with_shared_domains(&own.1, &other.1)?))
             });
-            let domains = (0..left.fields.len())
-                .map(|at| left.domain_of_field(at).filter(|it| right.domain_of_field(at) == Some(*it)));
-            let row = crate::RecordType::collated(fields.collect::<Option<_>>()?, left.collations.clone());
+            let domains = (0..left.fields.len()).map(|at| {
+                left.domain_of_field(at).filter(|it| right.domain_of_field(at) == Some(*it))
+            });
+            let row = crate::RecordType::collated(
+                fields.collect::<Option<_>>()?,
+                left.collations.clone(),
+            );
             Some(Type::Record(Some(row.with_domains(domains.collect()))))
         }
         _ => None,

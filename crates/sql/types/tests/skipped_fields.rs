@@ -4,12 +4,17 @@ use std::path::Path;
 
 /// Each file that may skip something, how often, and why that loses nothing. For a field that only the
 /// stored form lacks, see `stored_form`.
-const HARMLESS: [(&str, usize, &str); 9] = [
+const HARMLESS: [(&str, usize, &str); 10] = [
+    ("catalog/src/object.rs", 1, "a reason for a snapshot, which a worker is given"),
     ("ddl/src/copy/records.rs", 1, "a buffer"),
     ("query/src/execute/explain.rs", 1, "a stopwatch"),
-    ("query/src/expr.rs", 2, "a variant, which fails the encoding"),
-    ("query/src/expression.rs", 4, "only a self-contained expression is sent"),
-    ("query/src/node/mod.rs", 2, "variants, which fail the encoding"),
+    ("query/src/expr.rs", 3, "a variant, which fails the encoding, and a mark for the planner"),
+    ("query/src/expression.rs", 5, "only a self-contained expression is sent"),
+    (
+        "query/src/node/mod.rs",
+        3,
+        "variants, which fail the encoding, and a check that the leader makes",
+    ),
     ("query/src/node/scan.rs", 1, "a way to read fewer rows"),
     ("query/src/node/write.rs", 4, "ways to lock in fewer round trips"),
     ("query/src/write/layout.rs", 1, "a stamp, which only its own process knows"),

@@ -13,7 +13,8 @@ use crate::{Pair, QUERIES, TABLES};
 
 const REWRITES: &str = include_str!("../grammar/rewrites.txt");
 const FUNCTIONS: &str = include_str!("../grammar/rewrites.sql");
-const TAKE_CALLS: &str = "WITH taken AS (DELETE FROM calls RETURNING *) SELECT *, count(*) FROM taken GROUP BY 1, 2";
+const TAKE_CALLS: &str =
+    "WITH taken AS (DELETE FROM calls RETURNING *) SELECT *, count(*) FROM taken GROUP BY 1, 2";
 
 /// A statement, with what makes its parts and what drops them.
 #[derive(Default)]
@@ -24,7 +25,11 @@ struct Wrapped {
 }
 
 impl Pair {
-    pub(crate) fn run_rewrites(&mut self, statements: usize, random: &mut StdRng) -> io::Result<()> {
+    pub(crate) fn run_rewrites(
+        &mut self,
+        statements: usize,
+        random: &mut StdRng,
+    ) -> io::Result<()> {
         let grammar = Grammar::parse(&[QUERIES, REWRITES].concat(), self.version);
         self.on_both(&[TABLES, FUNCTIONS].concat())?;
         for count in 0..statements {
@@ -33,7 +38,8 @@ impl Pair {
             }
             let marked = grammar.generate("rewritten", random.random_range(2..6), random);
             let differences = self.report.differences.len();
-            let plain = marked.replace("{{", "(").replace("}}", ")").replace("/* fence */", "OFFSET 0");
+            let plain =
+                marked.replace("{{", "(").replace("}}", ")").replace("/* fence */", "OFFSET 0");
             self.compare_wrapped(&plain, &wrap(marked, random))?;
             if self.report.differences.len() > differences {
                 self.on_both(&grammar.generate("refill", 0, random))?;
@@ -79,7 +85,11 @@ fn wrap(statement: String, random: &mut StdRng) -> Wrapped {
         };
         let (kind, part, definition) = match random.random_range(0..3) {
             0 => ("VIEW", name, format!("AS {query}")),
-            1 => ("FUNCTION", format!("{name}()"), format!("{RETURNS} {volatility} LANGUAGE sql AS $${query}$$")),
+            1 => (
+                "FUNCTION",
+                format!("{name}()"),
+                format!("{RETURNS} {volatility} LANGUAGE sql AS $${query}$$"),
+            ),
             _ => ("", format!("({query})"), String::new()),
         };
         if !kind.is_empty() {

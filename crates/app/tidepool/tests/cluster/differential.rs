@@ -117,9 +117,10 @@ fn a_hundred_thousand_generated_statements_get_postgresqls_answers() {
 #[test]
 fn no_rewrite_changes_an_answer_or_how_often_a_function_runs() {
     let workers = |part: &(&str, u64)| format!("-c debug_parallel_query={}", part.0);
-    let report = compare_with(Postgres::start(), &[("off", 1), ("on", 2)], workers, |pair, part| {
-        pair.run_generated(Subject::Rewrites, 800, part.1)
-    });
+    let report =
+        compare_with(Postgres::start(), &[("off", 1), ("on", 2)], workers, |pair, part| {
+            pair.run_generated(Subject::Rewrites, 800, part.1)
+        });
     assert!(report.refused() + report.errors < 80, "{report}");
 }
 

@@ -168,11 +168,19 @@ fn a_virtual_column_comes_back_as_one() {
     let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
     let faults = round_trip(&cluster, &postgres, "bank", |author| {
         let fee = "numeric(10, 1) GENERATED ALWAYS AS (amount * 0.01)";
-        rows(author, &format!("CREATE TABLE payments (amount int, computed {fee} VIRTUAL, kept {fee} STORED)"));
+        rows(
+            author,
+            &format!(
+                "CREATE TABLE payments (amount int, computed {fee} VIRTUAL, kept {fee} STORED)"
+            ),
+        );
         rows(author, "INSERT INTO payments VALUES (75)");
     });
     assert!(faults.is_empty(), "{}", faults.join("\n"));
     let copy = &mut cluster.config(0).dbname("bank_copy").connect(NoTls).unwrap();
-    rows(copy, "ALTER TABLE own.payments ALTER computed TYPE numeric(10, 2), ALTER kept TYPE numeric(10, 2)");
+    rows(
+        copy,
+        "ALTER TABLE own.payments ALTER computed TYPE numeric(10, 2), ALTER kept TYPE numeric(10, 2)",
+    );
     assert_eq!(rows(copy, "TABLE own.payments"), ["75|0.75|0.80"]);
 }

@@ -517,7 +517,8 @@ fn its_indexes_and_materialized_views_take_the_wider_type_of_a_call() {
     let copy = "CREATE FUNCTION copied() RETURNS text LANGUAGE plpgsql AS 'DECLARE r shown_dues;
         BEGIN SELECT * INTO r FROM shown_dues WHERE cents = 1001; RETURN r.due; END'; SELECT copied()";
     assert_eq!(rows(client, copy), ["35.035"]);
-    succeed(&mut cluster.tidepool(&["check"]));
+    let faults = "SELECT concat(tidepool_check_table('loans'), tidepool_check_table('dues'))";
+    assert_eq!(rows(client, faults), [""]);
 }
 
 #[test]
@@ -550,4 +551,14 @@ fn its_functions_are_found_by_the_text_that_made_them() {
     }
     rows(client, "CREATE FUNCTION fee(numeric) RETURNS int RETURN 1");
     assert_eq!(sqlstate(client, "DROP FUNCTION fee(shown.balance%TYPE)"), "42883");
+}
+
+#[test]
+fn no_handler_catches_the_end_of_an_upgrades_wait() {
+    let cluster = with_old_types();
+    let mut config = cluster.config(0);
+    let login = std::thread::spawn(move || config.dbname("held").connect(NoTls).unwrap());
+    eventually("the login has ended", || login.is_finished());
+    rows(&mut login.join().unwrap(), "COMMIT PREPARED 'rates'");
+    succeed(&mut cluster.tidepool(&["check"]));
 }

@@ -326,7 +326,9 @@ impl Ddl<'_> {
                 column.default = self.default_from(&table, position, node).await?
             }
             (AtColumnDefault, _, None)
-            | (AtDropExpression, Some(ColumnDefault::Generated(_)), _) => (column.default, column.is_virtual) = (None, false),
+            | (AtDropExpression, Some(ColumnDefault::Generated(_)), _) => {
+                (column.default, column.is_virtual) = (None, false)
+            }
             (AtDropExpression, ..) => {
                 let error = sql_error!(
                     OBJECT_NOT_IN_PREREQUISITE_STATE,

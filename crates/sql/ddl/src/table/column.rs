@@ -184,7 +184,8 @@ impl Ddl<'_> {
     }
 
     fn was_dumped_as_virtual(&self, generation: &ast::Constraint) -> bool {
-        let clause = self.text.get(generation.location as usize..).and_then(|it| it.split_once('('));
+        let clause =
+            self.text.get(generation.location as usize..).and_then(|it| it.split_once('('));
         clause.is_some_and(|(_, expression)| expression.starts_with(Column::VIRTUAL_MARK))
     }
 
@@ -535,7 +536,11 @@ impl Ddl<'_> {
     }
 
     /// Gives the parts of some indexes the types that they have now. Their entries must then be made anew.
-    pub fn retype_indexes(&self, table: &mut Table, is_meant: impl Fn(&Index) -> bool) -> Result<()> {
+    pub fn retype_indexes(
+        &self,
+        table: &mut Table,
+        is_meant: impl Fn(&Index) -> bool,
+    ) -> Result<()> {
         let mut indexes = table.indexes.clone();
         for index in indexes.iter_mut().filter(|index| is_meant(index)) {
             if let Some(predicate) = &index.predicate {

@@ -87,7 +87,9 @@ impl Ddl<'_> {
             (name.clone(), statement.unique, !statement.nulls_not_distinct);
         for element in each!(statement.index_params, IndexElem) {
             let mut part = self.index_part(&table, method, element, &mut index.reads).await?;
-            if index.unique && let Some(cast) = cast_for_class(element, &part.data_type)? {
+            if index.unique
+                && let Some(cast) = cast_for_class(element, &part.data_type)?
+            {
                 part = self.index_part(&table, method, &cast, &mut index.reads).await?;
                 part.operator_class = strings(&element.opclass).pop().map(str::to_owned);
             }
@@ -403,7 +405,11 @@ fn cast_for_class(element: &ast::IndexElem, of: &Type) -> Result<Option<ast::Ind
         None => tidepool_types::quote_identifier(&element.name).into_owned(),
     };
     let node = Some(tidepool_query::parse_expression(&format!("({value})::{to}"))?);
-    Ok(Some(ast::IndexElem { name: String::new(), expr: Some(Box::new(ast::Node { node })), ..element.clone() }))
+    Ok(Some(ast::IndexElem {
+        name: String::new(),
+        expr: Some(Box::new(ast::Node { node })),
+        ..element.clone()
+    }))
 }
 
 /// A nameless, ascending index with no id or tree yet.

@@ -167,7 +167,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn is_row_of_partition(&self, row: &Type, of_parent: &Type) -> bool {
-        let (Type::Record(Some(row)), Type::Record(Some(parent))) = (row, of_parent) else { return false };
+        let (Type::Record(Some(row)), Type::Record(Some(parent))) = (row, of_parent) else {
+            return false;
+        };
         self.catalog.ancestors_of(ObjectId(row.oid)).any(|it| it.id.0 == parent.oid)
     }
 

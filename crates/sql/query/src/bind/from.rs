@@ -440,6 +440,7 @@ impl<'a> Binder<'a> {
             _ => None,
         };
         let (mut calls, mut columns, mut origins) = (Vec::new(), Vec::new(), Vec::new());
+        let is_lateral = resolved.iter().any(|it| it.1.value.expr.reads(|_| true));
         for (name, Call { value, returns_set }, definitions) in resolved {
             let value = self.settle_type(value)?;
             let spreads = matches!(value.data_type, Type::Record(_));
@@ -483,8 +484,12 @@ impl<'a> Binder<'a> {
                 column.value.collation = if spreads { field } else { value.collation };
             }
             origins.extend(own.iter().map(|it| self.origin_of_field(&value.data_type, &it.name)));
+            let runs_once = is_lateral
+                && declared.is_none()
+                && value.expr.is_volatile()
+                && !value.expr.reads(|_| true);
             calls.push(SetCall {
-                call: value.expr,
+                call: if runs_once { self.called_once(value, returns_set)? } else { value.expr },
                 returns_set,
                 is_in_select_list: false,
                 spreads,

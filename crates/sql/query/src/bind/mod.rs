@@ -327,8 +327,16 @@ impl<'a> Binder<'a> {
         self.needs.columns.sort_unstable();
         self.needs.columns.dedup();
         let Binder { subqueries, ctes, labels, partitioned, unfit_partitions, bodies, .. } = self;
-        let mut program =
-            Program { root, outputs, subqueries, ctes, labels, partitioned, unfit_partitions, ..Program::default() };
+        let mut program = Program {
+            root,
+            outputs,
+            subqueries,
+            ctes,
+            labels,
+            partitioned,
+            unfit_partitions,
+            ..Program::default()
+        };
         program
             .for_each_mut(&mut |node| node.kind.each_expr_mut(&mut |it| bodies.replace_calls(it)));
         Ok((program, self.parameters, self.needs))

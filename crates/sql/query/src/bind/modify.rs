@@ -598,7 +598,8 @@ impl Binder<'_> {
             for (part, expr) in index.parts.iter().zip(&mut shape.parts) {
                 // The cast may stand for the class of another type, and not have been written.
                 if part.operator_class.is_some()
-                    && let (Expr::Apply(Operation::Cast(_), _), [written]) = (&*expr, expr.arguments())
+                    && let (Expr::Apply(Operation::Cast(_), _), [written]) =
+                        (&*expr, expr.arguments())
                     && wanted.contains(written)
                     && !wanted.contains(expr)
                 {

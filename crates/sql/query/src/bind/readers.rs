@@ -28,7 +28,10 @@ pub(super) fn may_read(catalog: &Catalog, function: &Function) -> bool {
 
 /// `None` if the body itself may read.
 fn callees_in(catalog: &Catalog, body: &str) -> Option<Vec<ObjectId>> {
-    use Token::{Ascii40, Ascii41, CComment, Distinct, Execute, Extract, From, Nul, Overlay, SqlComment, Substring, Table, Trim, Uident};
+    use Token::{
+        Ascii40, Ascii41, CComment, Distinct, Execute, Extract, From, Nul, Overlay, SqlComment,
+        Substring, Table, Trim, Uident,
+    };
     let (mut names, mut enclosing, mut last) = (BTreeSet::new(), Vec::new(), (Nul, ""));
     for token in bounded_tokens(body).ok()? {
         match token.token() {

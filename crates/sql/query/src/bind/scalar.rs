@@ -2,9 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, a_const::Val};
-use tidepool_types::{
-    CastContext, Context, Result, SqlError, Type, Value, bail, sql_error,
-};
+use tidepool_types::{CastContext, Context, Result, SqlError, Type, Value, bail, sql_error};
 
 use super::coerce::require_comparable;
 use super::scope::{self, Column};

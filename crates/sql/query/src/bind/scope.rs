@@ -340,7 +340,9 @@ impl Binder<'_> {
         }
         match *names {
             [name] => match self.find_unqualified(name)? {
-                None => Ok(self.find_item(names)?.map(|item| Column::new(name, item.whole_row(self.catalog)))),
+                None => Ok(self
+                    .find_item(names)?
+                    .map(|item| Column::new(name, item.whole_row(self.catalog)))),
                 found => Ok(found),
             },
             [ref qualifier @ .., name] => {

@@ -8,7 +8,7 @@ use super::operator::{Written, is_equality};
 use super::scope::{self, Column};
 use super::{Binder, Clause, Query, Typed, syntax};
 use crate::expr::{Deferred, Expr, Operation, Slot};
-use crate::node::{Subquery, SubqueryForm};
+use crate::node::{Kind, SetCall, Subquery, SubqueryForm};
 
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &ast::SubLink) -> Result<Typed> {
@@ -62,9 +62,37 @@ impl Binder<'_> {
         let (volatile, runs_once) = (query.node.is_volatile(), query.node.must_run());
         arguments.extend(outer.into_iter().map(Expr::Slot));
         self.subqueries.push(Subquery { form, node: query.node, outputs, correlated });
-        let subquery =
-            Deferred::Subquery { id: self.subqueries.len() - 1, volatile: volatile && correlated, runs_once };
+        let subquery = Deferred::Subquery {
+            id: self.subqueries.len() - 1,
+            volatile: volatile && correlated,
+            runs_once,
+        };
         Operation::Deferred(subquery).of(arguments)
+    }
+
+    /// For a call in ROWS FROM that reads no row, beside one that does. A subquery keeps its results.
+    pub(super) fn called_once(&mut self, call: Typed, returns_set: bool) -> Result<Expr> {
+        if returns_set && call.data_type.element().is_some() {
+            return Ok(call.expr);
+        }
+        let outputs = vec![self.new_slot("result")];
+        let calls = vec![SetCall {
+            call: call.expr,
+            returns_set,
+            is_in_select_list: false,
+            spreads: false,
+            declared: None,
+            outputs: outputs.clone(),
+        }];
+        let query = Query {
+            node: Kind::Functions { calls, ordinality: None }.over([]),
+            columns: Vec::new(),
+        };
+        if !returns_set {
+            return Ok(self.register(SubqueryForm::Scalar, query, outputs, Vec::new()));
+        }
+        let all = self.register(SubqueryForm::Array, query, outputs, Vec::new());
+        Ok(self.call_named("unnest", vec![all.typed(call.data_type.array())])?.expr)
     }
 
     /// `left op ANY (query)`, or ALL, or IN.
@@ -134,15 +162,19 @@ impl Binder<'_> {
         link: &ast::SubLink,
         finish: impl FnOnce(&mut Self, Typed) -> Result<Typed>,
     ) -> Result<Typed> {
-        let row = self.in_level(|it| it.in_clause(Clause::Standalone, |it| it.row_subquery(link)))?;
+        let row =
+            self.in_level(|it| it.in_clause(Clause::Standalone, |it| it.row_subquery(link)))?;
         self.sharing(row, |binder, row| {
-            let Ok([mut only]) = <[_; 1]>::try_from(scope::fields(binder.catalog, row.clone())?) else {
+            let Ok([mut only]) = <[_; 1]>::try_from(scope::fields(binder.catalog, row.clone())?)
+            else {
                 bail!(SYNTAX_ERROR, "subquery must return only one column");
             };
             only.value = finish(binder, only.value)?;
             let of = scope::record_of(binder.catalog, std::slice::from_ref(&only));
             let found = Operation::Row(of.clone()).of([only.value.expr]);
-            Ok(Operation::Case.of([row.expr.null_test(), Expr::NULL, found]).typed(Type::Record(Some(of))))
+            Ok(Operation::Case
+                .of([row.expr.null_test(), Expr::NULL, found])
+                .typed(Type::Record(Some(of))))
         })
     }
 

@@ -41,21 +41,26 @@ impl UnfitPartitions {
                 Kind::Filter(own) => conditions.extend_from_slice(own),
                 Kind::Join(join) => conditions.extend_from_slice(&join.conditions),
                 Kind::Project(columns) => computed.extend(columns.iter().rev()),
-                Kind::Scan(scan) if scan.of.table.partitioning.is_none() => free.extend(scan.of.all()),
+                Kind::Scan(scan) if scan.of.table.partitioning.is_none() => {
+                    free.extend(scan.of.all())
+                }
                 _ => {}
             });
         }
         // A view gives the table's columns new slots. Each node has come before its inputs.
         for (slot, value) in computed.into_iter().filter(|it| it.1.size() <= MAX_SIZE) {
             if is_small(&conditions) {
-                replace_in(&mut conditions, |it| (it.as_slot() == Some(*slot)).then(|| value.clone()));
+                replace_in(&mut conditions, |it| {
+                    (it.as_slot() == Some(*slot)).then(|| value.clone())
+                });
             }
         }
         UnfitPartitions { of: of.clone(), refusals, conditions, free }
     }
 
     pub fn check(&self, parameters: &[Value]) -> Result<()> {
-        let Some(partitions) = self.of.partitions.as_ref().filter(|_| is_small(&self.conditions)) else {
+        let Some(partitions) = self.of.partitions.as_ref().filter(|_| is_small(&self.conditions))
+        else {
             return Ok(());
         };
         let mut cases = vec![self.conditions.clone()];
@@ -66,8 +71,12 @@ impl UnfitPartitions {
         for _ in 0..MAX_CASES {
             let Some(case) = cases.pop() else { break };
             let Some(case) = with_room(|| settled(case)) else { continue };
-            if let Some((at, choices)) = (0..case.len()).find_map(|at| Some((at, choices_in(&case[at])?))) {
-                cases.extend(choices.into_iter().map(|it| [&case[..at], &[it], &case[at + 1..]].concat()));
+            if let Some((at, choices)) =
+                (0..case.len()).find_map(|at| Some((at, choices_in(&case[at])?)))
+            {
+                cases.extend(
+                    choices.into_iter().map(|it| [&case[..at], &[it], &case[at + 1..]].concat()),
+                );
             } else if let Some(refusal) = self.refusal_under(&case, partitions) {
                 return Err(refusal.clone());
             }
@@ -78,12 +87,21 @@ impl UnfitPartitions {
     /// That of a partition which these conditions surely leave in.
     fn refusal_under(&self, conditions: &[Expr], partitions: &Partitions) -> Option<&SqlError> {
         let of = &self.of;
-        let reads = |it: &Expr, columns: &[u16]| it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot));
+        let reads = |it: &Expr, columns: &[u16]| {
+            it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot))
+        };
         // IN and EXISTS become joins, through which constants pass.
-        if conditions.iter().any(|it| it.reads(|slot| it.subquery().is_some() || !self.free.contains(&slot))) {
+        if conditions
+            .iter()
+            .any(|it| it.reads(|slot| it.subquery().is_some() || !self.free.contains(&slot)))
+        {
             return None;
         }
-        let own = || conditions.iter().filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)));
+        let own = || {
+            conditions
+                .iter()
+                .filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)))
+        };
         // PostgreSQL calls an IMMUTABLE function while it plans.
         if conditions.iter().any(Expr::calls_functions) || own().any(|it| !it.reads(|_| true)) {
             return None;
@@ -101,12 +119,14 @@ impl UnfitPartitions {
                 tests.push((test.value.as_constant()?.clone(), test));
             }
         }
-        let left = partitions.prune(of.table.id, &Vec::from_iter(tests.iter().map(|it| (&it.1, it.0.clone()))));
+        let left = partitions
+            .prune(of.table.id, &Vec::from_iter(tests.iter().map(|it| (&it.1, it.0.clone()))));
         let is_reached = |id: &ObjectId| {
             let table = &partitions.leaves[id].table;
             let mut required = table.live_columns().filter(|it| it.1.not_null);
             !table.checks.iter().any(|check| own().any(|it| reads(it, &check.reads)))
-                && !required.any(|(at, _)| implies(conditions, &[Expr::Slot(of.column(at)).null_test()]))
+                && !required
+                    .any(|(at, _)| implies(conditions, &[Expr::Slot(of.column(at)).null_test()]))
         };
         self.refusals.iter().find(|it| left.contains(&it.0) && is_reached(&it.0)).map(|it| &it.1)
     }
@@ -127,10 +147,16 @@ fn settled(mut open: Vec<Expr>) -> Option<Vec<Expr>> {
         open.iter_mut().try_for_each(simplify).ok()?;
         open = open.into_iter().map(without_not).flat_map(Expr::into_conjuncts).collect();
         let fixed = |it: &Expr| {
-            let (side, _, value) = it.comparisons().find(|it| it.1 == Comparison::Equal && it.2.as_constant().is_some())?;
+            let (side, _, value) = it
+                .comparisons()
+                .find(|it| it.1 == Comparison::Equal && it.2.as_constant().is_some())?;
             Some((side.clone(), value.clone()))
         };
-        let Some((at, (side, value))) = (0..open.len()).find_map(|at| Some((at, fixed(&open[at])?))) else { break };
+        let Some((at, (side, value))) =
+            (0..open.len()).find_map(|at| Some((at, fixed(&open[at])?)))
+        else {
+            break;
+        };
         all.push(open.remove(at));
         replace_in(&mut open, |it| (*it == side).then(|| value.clone()));
     }
@@ -142,9 +168,12 @@ fn settled(mut open: Vec<Expr>) -> Option<Vec<Expr>> {
 /// With its NOTs moved inward, as far as they go.
 fn without_not(condition: Expr) -> Expr {
     use Operation::{And, Compare, Not, Or};
-    let all = |parts: &[Expr]| Vec::from_iter(parts.iter().map(|it| without_not(it.clone().negated())));
+    let all =
+        |parts: &[Expr]| Vec::from_iter(parts.iter().map(|it| without_not(it.clone().negated())));
     match condition {
-        Expr::Apply(joint @ (And | Or), parts) => joint.of(Vec::from_iter(parts.into_iter().map(without_not))),
+        Expr::Apply(joint @ (And | Or), parts) => {
+            joint.of(Vec::from_iter(parts.into_iter().map(without_not)))
+        }
         Expr::Apply(Not, ref inner) => match &inner[0] {
             Expr::Apply(Not, twice) => without_not(twice[0].clone()),
             Expr::Apply(And, parts) => Or.of(all(parts)),
@@ -159,7 +188,8 @@ fn without_not(condition: Expr) -> Expr {
 /// Whether it compares two columns, or a sum or the like. No partition is pruned by that.
 fn is_opaque(condition: &Expr) -> bool {
     condition.comparisons().any(|(side, _, other)| {
-        side.reads(|_| true) && (other.reads(|_| true) || matches!(side, Expr::Apply(Operation::Integer(..), _)))
+        side.reads(|_| true)
+            && (other.reads(|_| true) || matches!(side, Expr::Apply(Operation::Integer(..), _)))
     })
 }
 
@@ -175,6 +205,8 @@ fn choices_in(condition: &Expr) -> Option<Vec<Expr>> {
     }
     let side = condition.arguments().first()?;
     let Value::Array(list) = listed_values(condition, side)?.as_constant()? else { return None };
-    let equals = |it: &Value| Operation::Compare(Comparison::Equal).of([side.clone(), Expr::Constant(it.clone())]);
+    let equals = |it: &Value| {
+        Operation::Compare(Comparison::Equal).of([side.clone(), Expr::Constant(it.clone())])
+    };
     Some(list.elements.iter().take(MAX_CASES).map(equals).collect())
 }

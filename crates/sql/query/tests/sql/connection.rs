@@ -152,9 +152,16 @@ impl Connection {
     async fn statement(&mut self, sql: &str, parameters: &[&str]) -> Result<Answer> {
         let statement = tidepool_query::parse(sql)?.pop().expect("a statement").node;
         if !Plan::accepts(&statement) {
-            return tidepool_ddl::execute(self, &statement, sql, 0..sql.len(), true, &mut Vec::new())
-                .await
-                .map(|_| Answer::default());
+            return tidepool_ddl::execute(
+                self,
+                &statement,
+                sql,
+                0..sql.len(),
+                true,
+                &mut Vec::new(),
+            )
+            .await
+            .map(|_| Answer::default());
         }
         let plan = self.plan(&statement).await?;
         let read = |(text, of): (&&str, _)| match *text {

@@ -509,8 +509,13 @@ impl<'call> Machine<'call> {
             if statements.len() == 0
                 && matches!(&statement.parsed.node, Some(tidepool_query::NodeEnum::CreateTableAsStmt(it)) if it.is_select_into)
             {
-                let error = tidepool_types::sql_error!(FEATURE_NOT_SUPPORTED, "EXECUTE of SELECT ... INTO is not implemented");
-                return Err(error.with_hint("Use EXECUTE ... INTO, or EXECUTE CREATE TABLE ... AS."));
+                let error = tidepool_types::sql_error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "EXECUTE of SELECT ... INTO is not implemented"
+                );
+                return Err(
+                    error.with_hint("Use EXECUTE ... INTO, or EXECUTE CREATE TABLE ... AS.")
+                );
             }
             let prepared = match may_be_cached {
                 true => self.frame.session.enter_statement(&statement, &types).await?,

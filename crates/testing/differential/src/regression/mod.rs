@@ -19,6 +19,7 @@ use crate::client::{Answer, Client};
 use crate::{describe, ends_with_order_by};
 
 const UNSPECIFIED: &str = include_str!("../../regression/unspecified.txt");
+const ANSWERS: &str = include_str!("../../regression/answers.txt");
 
 /// Replays the tests in the order of their schedule. Both databases must be empty.
 pub fn replay_regression(
@@ -40,11 +41,16 @@ pub fn replay_regression(
             };
             let place = format!("{test}:{line}: {sql}");
             let rules: Vec<_> = rules.iter().filter(|rule| rule.covers(test, line, &sql)).collect();
-            let outcome = sessions.compare(&sql, &data, &rules).or_else(|error| {
-                sessions = Sessions::connect(postgres, tidepool)
-                    .map_err(|_| io::Error::other(format!("{place}: {error}")))?;
-                io::Result::Ok(Outcome::Different(Difference::LostConnection, error.to_string()))
-            })?;
+            let outcome = sessions
+                .compare(&format!("{test}:{line}"), &sql, &data, &rules)
+                .or_else(|error| {
+                    sessions = Sessions::connect(postgres, tidepool)
+                        .map_err(|_| io::Error::other(format!("{place}: {error}")))?;
+                    io::Result::Ok(Outcome::Different(
+                        Difference::LostConnection,
+                        error.to_string(),
+                    ))
+                })?;
             findings.add(place, outcome);
         }
     }
@@ -84,7 +90,13 @@ impl Sessions {
         Ok(Sessions { postgres: connect(postgres)?, tidepool: connect(tidepool)? })
     }
 
-    fn compare(&mut self, sql: &str, data: &[u8], rules: &[&Rule]) -> io::Result<Outcome> {
+    fn compare(
+        &mut self,
+        place: &str,
+        sql: &str,
+        data: &[u8],
+        rules: &[&Rule],
+    ) -> io::Result<Outcome> {
         let mut ours = self.tidepool.ask_with_data(sql, data)?;
         let mut theirs = match ours.sqlstate.as_deref() {
             Some("0A000") => {
@@ -108,9 +120,10 @@ impl Sessions {
             _ => return Ok(Outcome::Same),
         };
         let (left, right) = (describe(&theirs, &ours), describe(&ours, &theirs));
-        let answers = format!("postgres: {left}\n  tidepool: {right}");
+        let record = format!("{place}: {}", rules::summary(&ours));
+        let answers = format!("postgres: {left}\n  tidepool: {right}\n  in short: {record}");
         for rule in rules {
-            if self.is_within(&rule.latitude, &theirs, &ours)? {
+            if self.is_within(&rule.latitude, &theirs, &ours, &record)? {
                 return Ok(Outcome::Unspecified(rule.reason, answers));
             }
         }
@@ -122,21 +135,24 @@ impl Sessions {
         latitude: &Latitude,
         theirs: &Answer,
         ours: &Answer,
+        record: &str,
     ) -> io::Result<bool> {
+        let is_recorded = || ANSWERS.lines().any(|line| line == record);
         let ([left], [right], None, None) =
             (&theirs.results[..], &ours.results[..], &theirs.sqlstate, &ours.sqlstate)
         else {
             return Ok(match latitude {
                 Latitude::Success => theirs.sqlstate.is_some() && ours.sqlstate.is_none(),
-                _ => matches!(latitude, Latitude::Any),
+                _ => matches!(latitude, Latitude::Recorded) && is_recorded(),
             });
         };
         Ok(match latitude {
-            Latitude::Any => true,
+            Latitude::Recorded => is_recorded(),
             Latitude::Success => false,
             Latitude::Types => left.rows == right.rows,
             _ if left.columns != right.columns => false,
             Latitude::Rows => !right.rows.is_empty(),
+            Latitude::Order => rules::without(left, &[]) == rules::without(right, &[]),
             Latitude::Columns(free) => rules::without(left, free) == rules::without(right, free),
             Latitude::Wording => match (&left.rows.concat()[..], &right.rows.concat()[..]) {
                 ([Some(left)], [Some(right)]) => {

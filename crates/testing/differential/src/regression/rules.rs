@@ -2,7 +2,7 @@
 
 use regex_automata::meta::Regex;
 
-use crate::client::Table;
+use crate::client::{Answer, Table};
 
 pub struct Rule {
     pub reason: &'static str,
@@ -12,14 +12,16 @@ pub struct Rule {
 
 /// Except with the first three, both servers must succeed, and give the same columns.
 pub enum Latitude {
-    /// Only for statements that are named by their lines.
-    Any,
+    /// The one in `answers.txt`. Only for statements that are named by their lines.
+    Recorded,
     /// Only tidepool succeeds.
     Success,
     /// The same rows, in columns of other types.
     Types,
     /// Any rows, but some.
     Rows,
+    /// The same rows, in another order.
+    Order,
     /// The same rows, except in these columns.
     Columns(Vec<&'static str>),
     /// One query, for which PostgreSQL has the same plan as for its own.
@@ -38,11 +40,12 @@ impl Rule {
                 Some(("the success", pattern)) => (Latitude::Success, pattern),
                 Some(("the types", pattern)) => (Latitude::Types, pattern),
                 Some(("the rows", pattern)) => (Latitude::Rows, pattern),
+                Some(("the order", pattern)) => (Latitude::Order, pattern),
                 Some(("the wording", pattern)) => (Latitude::Wording, pattern),
                 Some((columns, pattern)) => {
                     (Latitude::Columns(columns.split(", ").collect()), pattern)
                 }
-                None => (Latitude::Any, line),
+                None => (Latitude::Recorded, line),
             };
             let pattern = Regex::new(&format!("(?is){pattern}")).expect("a valid pattern");
             rules.push(Rule { reason, latitude, pattern });
@@ -54,10 +57,21 @@ impl Rule {
         let matches = |text: String| self.pattern.is_match(&text);
         match self.latitude {
             // It is not shown the statement, and one that takes every line takes none.
-            Latitude::Any => matches(format!("{test}:{line}:")) && !matches(format!("{test}:0:")),
+            Latitude::Recorded => {
+                matches(format!("{test}:{line}:")) && !matches(format!("{test}:0:"))
+            }
             _ => matches(format!("{test}:{line}: {sql}")),
         }
     }
+}
+
+/// An answer as `answers.txt` has it: the SQLSTATE, or the tag and a hash of the rows.
+pub fn summary(answer: &Answer) -> String {
+    let of_table = |table: &Table| {
+        let fnv = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+        format!("{} {:08x}", table.tag, format!("{:?}", table.rows).bytes().fold(0x811c_9dc5, fnv))
+    };
+    answer.sqlstate.clone().unwrap_or_else(|| answer.results.iter().map(of_table).collect())
 }
 
 /// The rows without some columns, in order.
