@@ -21,6 +21,5 @@ Asking the base for a note from after the standby's position is safe, but an idl
 
 ## What remains
 
-- The moments within a gap can't be restored. A backup that is away while a log fills still leaves one.
-- The last turn takes at most 128 MiB: the changed definitions, and the rows that a large transaction across the gap wrote and another then changed. Beyond that the standby says so, and stays as it is.
-- A standby that has applied no segment since it was filled, crossed or upgraded has kept no note. If its folder is gone and had no later note, it stays as it is.
+- The moments within a gap can't be restored.
+- The last turn takes at most 128 MiB: the changed definitions, and the rows that changed in the gap and that a large transaction holds at the goal. Beyond that the standby [waits for its end](bugs/large-transaction-stopped-a-crossing.md).

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
+Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -76,6 +76,8 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [`promote` took over from a site that was still in use](promotion-beside-a-busy-first-site.md) | fixed |
+| loss | [A planned promotion dropped the commits of a backup that was under way](promotion-did-not-wait-for-a-new-base.md) | fixed |
+| loss | [`promote` watched an abandoned folder, and asked for no consent](promotion-watched-an-abandoned-folder.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
 | loss | [Increments that also set long texts made a restore fail](restore-fails-on-increments-that-set-much.md) | fixed |
 | loss | [A restore went on in a cluster that was made anew](restore-goes-on-in-a-new-cluster.md) | fixed |
@@ -103,8 +105,11 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |
 | stop | [A database's default role kept a standby from ending its readers](database-role-disarmed-the-standby.md) | fixed |
 | stop | [DROP DATABASE stranded a transaction that was prepared meanwhile](dropped-database-stranded-a-prepared-transaction.md) | fixed |
+| stop | [Seconds without a network broke the archive](eviction-of-all-nodes-broke-the-archive.md) | fixed |
+| stop | [A standby that had applied no segment refused its own place](fresh-standby-kept-no-note.md) | fixed |
 | stop | [Full disks refused to roll back a large prepared transaction](full-disks-refused-rollback-prepared.md) | fixed |
 | stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
+| stop | [A large transaction at either end of a gap ended the standby](large-transaction-stopped-a-crossing.md) | fixed |
 | stop | [A store that came back cost its cluster the place of its backups](lineage-was-replaced.md) | fixed |
 | stop | [A cluster whose stores had moved was refused its place](moved-stores-lose-their-place.md) | fixed |
 | stop | [A new folder ended the standby for good](new-folder-ended-the-standby.md) | fixed |
@@ -115,11 +120,14 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [A segment that was written anew stopped the standby](rewritten-segment-stops-the-standby.md) | fixed |
 | stop | [A rolling restart broke the archive](rolling-restart-broke-the-archive.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
+| stop | [A backup that was away for seconds under load started a new folder](short-restart-under-load-broke-the-archive.md) | fixed |
 | stop | [A standby needed its old folder to cross to a new one](standby-needs-the-old-folder-to-cross.md) | fixed |
+| stop | [A backup could wait a day for a silent bucket at its start](test-of-a-place-had-no-timeout.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
 | promise | [A bad sector in the archive passed for cold storage](bad-sector-passed-for-cold-storage.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
+| promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
 | promise | [A waiter for a large prepared transaction had no blocker](prepared-writer-blocked-without-a-name.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
 | promise | [A restore that was killed at its end said that the cluster had been used](restore-cannot-be-run-again.md) | fixed |
@@ -379,6 +387,7 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
+| promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
 
 ## moving
 
@@ -465,6 +474,7 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [A purge of wide rows overfilled the cache](purge-of-wide-rows-overfills-the-cache.md) | fixed |
 | stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
 | stop | [SET LOGGED after a rewrite stopped every slot](set-logged-leaves-a-gap.md) | fixed |
+| stop | [With a slot, each increment of a commit took 4 kB of a node's memory](stream-of-one-commit-stayed-in-the-log.md) | fixed |
 | stop | [A subscriber stopped at an exclusion constraint](subscriber-stops-at-an-exclusion-constraint.md) | fixed |
 | stop | [The way back failed after the cutover if the target had a table of its own](way-back-fails-beside-another-table.md) | fixed |
 | promise | [`go-back --accept-loss` left both sides open](accept-loss-leaves-both-sides-open.md) | fixed |
@@ -582,6 +592,7 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A table's row type knew neither its numbering nor its domains](row-type-lacked-numbering-and-domains.md) | fixed |
 | wrong | [A row variable kept the columns from before a migration](row-variable-keeps-old-columns.md) | fixed |
 | wrong | [A virtual column kept the values of its old type](virtual-column-kept-its-rounding.md) | fixed |
+| stop | [A prepared transaction with much DDL held up unrelated DDL](prepared-ddl-held-up-all-ddl.md) | fixed |
 | stop | [After an upgrade, logins waited for a prepared transaction that no one could finish](upgrade-waits-for-a-table-that-an-index-reads.md) | fixed |
 | promise | [One who held a table deadlocked with its waiter, if it took a stronger lock](holder-of-a-table-deadlocks-with-its-waiter.md) | fixed |
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
@@ -813,6 +824,7 @@ Of 787: 760 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [A parent could not be altered while its child awaited a deferred check](parent-is-not-altered-before-a-deferred-check.md) | fixed |
 | promise | [A partition's row could not be passed as its parent's](partitions-row-was-not-its-parents.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
+| promise | [PREPARE accepted an exported snapshot, and an advisory lock that its session shared](prepare-kept-what-is-the-sessions.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
 | promise | [A second Execute of a RESET portal closed the connection](second-execute-of-a-reset-hangs-up.md) | fixed |
 | promise | [A few statements that PostgreSQL turns down were run](statement-that-postgresql-turns-down.md) | fixed |

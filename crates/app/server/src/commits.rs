@@ -1,16 +1,18 @@
 //! The one stream of commits that backups, standbys and the change feed all rest on: every log, merged in commit order.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use tidepool_base::control::View;
-use tidepool_base::storage::{StorageCommand, StorageEvent};
+use tidepool_base::control::{Member, View};
+use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Timestamp};
 use tidepool_catalog::FeedKey;
 use tidepool_feed::LoggedChange;
 use tidepool_node::{LoggedWrite, LoggedWrites};
 
+use crate::bookmarks::{Bookmarks, LogExtents};
 use crate::{Operator, ServerError, StoreLinks};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -20,37 +22,67 @@ const LEAST_THINNED_BYTES: usize = 128 << 10;
 /// Entries of all logs, in no order.
 pub struct Logs {
     after: Timestamp,
+    through: Timestamp,
     entries: Vec<Bytes>,
+    extents: LogExtents,
+    /// Unless it ends before the watermark.
+    pub bookmarks: Option<Bookmarks>,
+}
+
+struct OneLog {
+    name: Incarnation,
+    through: Timestamp,
+    entries: Vec<Bytes>,
+    /// From its first untrimmed entry to the first that may have a commit above `through`.
+    extent: RangeInclusive<LogIndex>,
 }
 
 impl Logs {
-    /// They have every commit above `after`, up to any watermark that was known when `view` was current, unless it
-    /// has been trimmed. The caller must see to that.
+    /// They have every commit above `after` and up to [`Self::through`], unless it has been trimmed. The caller must see
+    /// to that. `watermark` must have been known when `view` was current.
     pub async fn read(
         operator: &Operator,
         view: &View,
         after: Timestamp,
+        watermark: Timestamp,
     ) -> Result<Logs, ServerError> {
-        let own = view.members.iter().map(|member| operator.logged_after(member, after));
+        let own = view.members.iter().map(|member| read_member(operator, member, after, watermark));
         // Former members committed only in earlier epochs.
         let former = view.former.iter().filter(|_| after.epoch() < view.epoch);
         let former = former.map(|&log| read_former(operator, log));
         let (own, former) = tokio::try_join!(try_join_all(own), try_join_all(former))?;
-        Ok(Logs { after, entries: own.into_iter().chain(former).flatten().collect() })
+        let through = own.iter().map(|it| it.through).fold(watermark, Timestamp::min);
+        let bookmarks = (through == watermark).then(|| Bookmarks {
+            members: own.iter().map(|it| (it.name, *it.extent.end())).collect(),
+            former: view.former.clone(),
+        });
+        let extents = own.iter().chain(&former).map(|it| (it.name, it.extent.clone())).collect();
+        let entries = own.into_iter().chain(former).flat_map(|it| it.entries).collect();
+        Ok(Logs { after, through, entries, extents, bookmarks })
+    }
+
+    /// See [`Bookmarks::are_continued_by`].
+    pub fn continue_from(&self, bookmarks: &Bookmarks, view: &View) -> bool {
+        bookmarks.are_continued_by(&self.extents, view)
+    }
+
+    /// The watermark, or less for a reader that is far behind.
+    pub fn through(&self) -> Timestamp {
+        self.through
     }
 
     pub fn size_bytes(&self) -> usize {
         self.entries.iter().map(Bytes::len).sum()
     }
 
-    /// All writes through such a watermark, in order, but for those in which the change feed stores this very stream.
-    pub fn merge(self, through: Timestamp) -> Result<Vec<LoggedChange>, ServerError> {
+    /// All writes in order, but for those in which the change feed stores this very stream.
+    pub fn merge(self) -> Result<Vec<LoggedChange>, ServerError> {
         let mut commits: Vec<(Timestamp, std::ops::Range<usize>)> = Vec::new();
         let mut writes = Vec::with_capacity(self.size_bytes() / 48);
         for write in self.entries.into_iter().flat_map(LoggedWrites::of) {
             let LoggedWrite { timestamp, row, change, .. } =
                 write.map_err(|_| ServerError::Refused("a log is from another release".into()))?;
-            if self.after < timestamp && timestamp <= through {
+            if self.after < timestamp && timestamp <= self.through {
                 match commits.last_mut() {
                     Some((last, own)) if *last == timestamp => own.end += 1,
                     _ => commits.push((timestamp, writes.len()..writes.len() + 1)),
@@ -71,15 +103,43 @@ impl Logs {
 }
 
 /// Drops the feed's own commits as they arrive, since they may be a hundred times as large as the increments that they stand for.
-pub(crate) fn thinned(entry: Bytes) -> Bytes {
+fn thinned(entry: Bytes) -> Bytes {
     match entry.len() < LEAST_THINNED_BYTES {
         true => entry,
         false => LoggedWrites::leave_out(entry, |row| FeedKey::State.has(row)),
     }
 }
 
+async fn read_member(
+    operator: &Operator,
+    member: &Member,
+    after: Timestamp,
+    through: Timestamp,
+) -> Result<OneLog, ServerError> {
+    let mut log = OneLog { name: member.incarnation, through, entries: Vec::new(), extent: 0..=0 };
+    let (mut next, mut stores) = (Some(0), None);
+    while let Some(from) = next {
+        let excerpt = operator.log_excerpt(member, after, log.through, from).await?;
+        let mut shelved = excerpt.shelved;
+        while !shelved.is_empty() {
+            let stores = stores.get_or_insert_with(|| StoreLinks::connect(operator));
+            let (entries, rest) =
+                stores.read_log(member.incarnation, shelved.clone(), PATIENCE).await?;
+            shelved.start += entries.len() as u64;
+            if shelved.start != rest.unwrap_or(shelved.end) {
+                return Err(ServerError::Refused("a log was trimmed as it was read".into()));
+            }
+            log.entries.extend(entries.into_iter().map(thinned));
+        }
+        log.entries.extend(excerpt.entries.into_iter().map(thinned));
+        log.extent = excerpt.first_untrimmed..=excerpt.bookmark;
+        (log.through, next) = (excerpt.through, excerpt.next);
+    }
+    Ok(log)
+}
+
 /// All untrimmed entries of a node that is no longer a member, read as in a recovery. A log that has been retired has none.
-async fn read_former(operator: &Operator, log: Incarnation) -> Result<Vec<Bytes>, ServerError> {
+async fn read_former(operator: &Operator, log: Incarnation) -> Result<OneLog, ServerError> {
     let mut stores = StoreLinks::connect(operator);
     let mut all_entries = Vec::new();
     stores.command(StorageCommand::Seal { log });
@@ -92,7 +152,11 @@ async fn read_former(operator: &Operator, log: Incarnation) -> Result<Vec<Bytes>
             }
             other => unreachable!("a reader of logs was told {other:?}"),
         };
-        let Some(from) = next else { return Ok(all_entries) };
+        let Some(from) = next else {
+            let end = stores.sealed_end(log).expect("it has been read");
+            let extent = end - all_entries.len() as u64..=end;
+            return Ok(OneLog { name: log, through: Timestamp::MAX, entries: all_entries, extent });
+        };
         stores.command(StorageCommand::ReadLog { log, from });
     }
 }

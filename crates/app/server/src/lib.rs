@@ -7,6 +7,7 @@ mod admin;
 mod advice;
 mod allocator;
 mod book;
+mod bookmarks;
 mod commits;
 mod error;
 mod growth;
@@ -29,6 +30,7 @@ mod watcher;
 
 pub use allocator::Allocator;
 pub use book::StoreBook;
+pub use bookmarks::Bookmarks;
 pub use commits::Logs;
 pub use error::ServerError;
 pub use growth::{add_stores, remove_store};

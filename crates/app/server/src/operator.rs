@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
@@ -15,7 +14,7 @@ use tidepool_base::{
 use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, NetError, Party, Secret, Service};
-use tidepool_node::{HotPage, QueuedRow, Witness};
+use tidepool_node::{HotPage, LogExcerpt, QueuedRow, Witness};
 use tidepool_store_client::{Lane, StoreMap};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -45,8 +44,8 @@ pub(crate) enum Task {
     HoldLogs { holder: u64, after: Timestamp },
     /// `()`
     ReleaseLogs { holder: u64, after: Timestamp },
-    /// `(Vec<Bytes>, Option<LogIndex>)`
-    LoggedAfter(Timestamp, LogIndex),
+    /// [`LogExcerpt`]
+    LogExcerpt { after: Timestamp, through: Timestamp, from: LogIndex },
     /// `Option<bool>`, which is `None` if the cluster lacks some of the basis.
     Turn(Arc<Turn>, Basis),
     /// `Vec<String>`, from the database with that id.
@@ -303,19 +302,14 @@ impl Operator {
         self.ask(member, Task::LogHolders, READ_PATIENCE).await
     }
 
-    pub async fn logged_after(
+    pub async fn log_excerpt(
         &self,
         member: &Member,
         after: Timestamp,
-    ) -> Result<Vec<Bytes>, ServerError> {
-        let (mut all, mut next) = (Vec::new(), Some(0));
-        while let Some(from) = next {
-            let entries: Vec<Bytes>;
-            (entries, next) =
-                self.ask(member, Task::LoggedAfter(after, from), READ_PATIENCE).await?;
-            all.extend(entries.into_iter().map(crate::commits::thinned));
-        }
-        Ok(all)
+        through: Timestamp,
+        from: LogIndex,
+    ) -> Result<LogExcerpt, ServerError> {
+        self.ask(member, Task::LogExcerpt { after, through, from }, READ_PATIENCE).await
     }
 
     /// Says whether it was committed now, and not before. After an error it may have been.

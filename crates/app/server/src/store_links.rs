@@ -1,10 +1,11 @@
 //! A tool's own way to the stores: the nodes' quorum client, with links and a clock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand, StorageEvent};
+use tidepool_base::storage::{LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, PageId, StoreId};
 use tidepool_net::{Link, Sender, now};
 use tidepool_store_client::map::quietness;
@@ -94,6 +95,31 @@ impl StoreLinks {
         }
         let reason = self.client.waiting_for(now()).unwrap_or("the stores do not answer".into());
         Err(ServerError::Refused(reason))
+    }
+
+    pub fn sealed_end(&self, log: Incarnation) -> Option<LogIndex> {
+        self.client.sealed_end(log)
+    }
+
+    /// The first few of some durable entries of a log that is still in use, and where to go on. Trimmed ones are left out.
+    pub async fn read_log(
+        &mut self,
+        log: Incarnation,
+        entries: Range<LogIndex>,
+        patience: Duration,
+    ) -> Result<(Vec<Bytes>, Option<LogIndex>), ServerError> {
+        let deadline = Instant::now() + patience;
+        while self.client.map().cluster.is_none() {
+            if Instant::now() >= deadline {
+                return Err(ServerError::Refused("the stores do not answer".into()));
+            }
+            self.exchange().await;
+        }
+        self.client.read_log(now(), log, entries);
+        match self.next_event(patience).await? {
+            StorageEvent::LogRead { entries, next, .. } => Ok((entries, next)),
+            other => unreachable!("a reader of logs was told {other:?}"),
+        }
     }
 
     /// Writes pages of trees that no node uses yet, and returns once all are synced on a quorum. The third store

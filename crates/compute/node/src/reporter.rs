@@ -7,6 +7,7 @@ use crate::services::Services;
 use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
 use crate::transport::message::{Report, Round};
+use crate::wal::TrimMarks;
 use crate::wal::archive::Holds;
 use crate::wal::retention::{Retention, scribe};
 
@@ -33,11 +34,16 @@ impl Reporter {
     ) {
         shard.cache.set_horizon(round.watermark, round.horizon.clone(), round.is_hurried);
         shard.traffic.some_log_is_long = round.is_hurried;
-        let saved_through = shard.progress.saved_through.max(round.saved_through);
+        let saved_through = shard.progress.saved_through.max(round.marks.saved_through);
         shard.progress.watermark = shard.progress.watermark.max(round.watermark);
         shard.progress.saved_through = saved_through;
-        if let Some(trim) = shard.log.trim(shard.now, saved_through) {
+        let sizes = |shard: &Services| (shard.log.size_bytes(), shard.log.memory_bytes());
+        let sizes_before = sizes(shard);
+        let marks = TrimMarks { saved_through, ..round.marks };
+        if let Some(trim) = shard.log.trim(shard.now, marks, shard.config.max_log_bytes) {
             shard.outbox.storage.push_back(trim);
+        }
+        if sizes(shard) != sizes_before {
             transactions.unpark(shard);
         }
 
@@ -46,7 +52,7 @@ impl Reporter {
         let installed_through = transactions.installed_through(round.issued, stale);
         self.waits = shard.cache.report_waits();
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
-        let held_after = self.holds.limit(shard.now, round.some_log_is_full);
+        let [held_after, stored_after] = self.holds.limits(shard.now, round, saved_through);
         let needed_after =
             match shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me) {
                 true => self.retention.limit(shard.table_locks.schema_version, round),
@@ -57,12 +63,17 @@ impl Reporter {
         } else {
             needed_after
         });
+        let horizon = transactions.report_horizon(shard, prunable);
+        let in_pages_through = shard.cache.report_saved();
+        let saved_through = in_pages_through.min(held_after).min(needed_after);
+        let archived_through = saved_through.min(stored_after);
         let report = Report {
             installed_through,
-            horizon: transactions.report_horizon(shard, prunable),
-            saved_through: shard.cache.report_saved().min(held_after).min(needed_after),
+            horizon,
+            marks: TrimMarks { in_pages_through, saved_through, archived_through },
             has_long_log: shard.log.size_bytes() > shard.config.max_log_bytes / 3,
             has_full_log: shard.log.ordinary_bytes() > shard.config.max_log_bytes / 8 * 7,
+            has_full_shelf: shard.log.is_shelf_full(shard.config.max_log_bytes),
             has_pages: shard.cache.has_pages(),
             waits: self.waits.iter().copied().chain(transactions.successions()).collect(),
             giving_back: transactions.giving_back(),

@@ -392,6 +392,16 @@ pub struct TableLock {
     pub id: u64,
 }
 
+impl TableLock {
+    /// What its closers lock, and so take turns.
+    pub fn row(self) -> RowKey {
+        let mut key = tidepool_base::Key::new();
+        key.push(self.space);
+        key.extend_from_slice(&self.id.to_be_bytes());
+        RowKey { tree: TreeId::TABLE_LOCKS, key }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TableLockMode {
     Shared,

@@ -20,6 +20,7 @@ impl CatalogSession {
         let key = self.export_key(snapshot);
         transaction.lock_newest(&key, LockMode::Share).await?;
         transaction.keep_lock(&key);
+        self.draft.borrow_mut().has_exported_snapshot = true;
         Ok(snapshot)
     }
 

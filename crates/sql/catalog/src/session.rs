@@ -85,6 +85,7 @@ pub(crate) struct Draft {
     pub shown: Option<crate::shown::Shown>,
     /// It has locked a table just to keep its definition, as a dump does.
     pub relies_on_shown: bool,
+    pub has_exported_snapshot: bool,
     /// For a [`Step::Unseen`], if the present statement takes any step.
     pub unseen_by: Option<ViewAge>,
     new_ids: BTreeSet<ObjectId>,
@@ -559,6 +560,7 @@ impl CatalogSession {
     fn forget_snapshots(&self) {
         let draft = &mut *self.draft.borrow_mut();
         (draft.shown, draft.relies_on_shown, draft.unseen_by) = (None, false, None);
+        draft.has_exported_snapshot = false;
         if !draft.too_new.is_empty() {
             (draft.too_new, draft.overlaid) = Default::default();
         }

@@ -8,7 +8,7 @@ use tidepool_txn::prepared::Label;
 use tidepool_txn::{Decision, EngineError, Isolation, Prepared, Transaction};
 use tidepool_types::{Result, SqlError, bail};
 
-use crate::{CatalogSession, Object, ObjectId, garbage};
+use crate::{CatalogSession, Object, ObjectId, garbage, table_locks};
 
 impl CatalogSession {
     /// After an error, the caller rolls back.
@@ -39,7 +39,7 @@ impl CatalogSession {
             if !draft.is_empty() {
                 self.stage(transaction, &draft, &seen).await?;
             }
-            if !transaction.prepare(name, label).await? {
+            if !transaction.prepare(name, label, table_locks::FOR_WEIGHING).await? {
                 bail!(DUPLICATE_OBJECT, "transaction identifier \"{name}\" is already in use");
             }
             Ok(())
@@ -69,6 +69,12 @@ impl CatalogSession {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "cannot PREPARE a transaction that has operated on temporary objects"
+            );
+        }
+        if draft.has_exported_snapshot {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot PREPARE a transaction that has exported snapshots"
             );
         }
         // Its reads are validated at its commit's timestamp, and by then it may no longer fail.

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidepool_base::KeyRange;
+use tidepool_base::{Change, KeyRange};
+use tidepool_txn::prepared::Body;
 use tidepool_txn::{TableLockMode, Transaction, list_prepared};
 use tidepool_types::stored_form::Stored;
 use tidepool_types::{Result, bail, sql_error};
@@ -83,9 +84,8 @@ impl Budget {
         transaction
             .hold_table_lock(table_locks::FOR_WEIGHING, TableLockMode::Exclusive, true)
             .await?;
-        let promised =
-            count_prepared_definers(transaction).await? * (self.limit_bytes / ALLOWANCE_DIVISOR);
-        let taken = measure(transaction).await? + promised;
+        // In this order, since one of them may commit meanwhile.
+        let taken = measure_prepared(transaction).await? + measure(transaction).await?;
         let Some(room) = self.limit_bytes.checked_sub(taken + bytes) else {
             let megabytes = self.limit_bytes >> 20;
             return Err(sql_error!(
@@ -98,7 +98,7 @@ impl Budget {
             .with_hint("Drop some, or give the nodes a larger --memory-mib or fewer --threads."));
         };
         self.allowance_bytes.store(room / ALLOWANCE_DIVISOR, Relaxed);
-        // So little needs no turn. If the transaction were prepared with the lock, all other DDL would wait for its end.
+        // So little needs no turn.
         if bytes <= room / ALLOWANCE_DIVISOR {
             transaction.reopen(table_locks::FOR_WEIGHING).await?;
         }
@@ -106,10 +106,23 @@ impl Budget {
     }
 }
 
-/// Each will add an allowance at most, since one that adds more keeps its turn.
-async fn count_prepared_definers(transaction: &Transaction) -> Result<usize> {
-    let all = transaction.wait_for(list_prepared(transaction.engine())).await??;
-    Ok(all.iter().filter(|(_, it)| it.entered.iter().any(table_locks::is_for_defining)).count())
+/// The definitions that prepared transactions will write. Each had its turn until its record was committed.
+async fn measure_prepared(transaction: &Transaction) -> Result<usize> {
+    let (all, mut bytes) = (transaction.wait_for(list_prepared(transaction.engine())).await??, 0);
+    for (_, heading) in
+        all.iter().filter(|it| it.1.entered.iter().any(table_locks::is_for_defining))
+    {
+        transaction.breathe().await?;
+        let errand = Errand::begin(transaction.engine())?;
+        let pieces = errand.read_all(heading.piece_keys(), errand.snapshot().await?).await?;
+        let Some(pieces) = pieces.into_iter().collect::<Option<Vec<_>>>() else { continue };
+        for (at, change) in Body::decode(pieces.iter().map(|it| &it[..])).writes {
+            if let (stored::OBJECTS, Change::Put(row)) = (at.tree, change) {
+                bytes += of_row(&row)?;
+            }
+        }
+    }
+    Ok(bytes)
 }
 
 async fn measure(transaction: &Transaction) -> Result<usize> {

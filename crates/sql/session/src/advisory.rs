@@ -107,9 +107,10 @@ impl AdvisoryLocks {
         self.holder.is_some()
     }
 
-    /// Whether the holder has a lock for the open transaction, since the session has that key too.
-    pub fn has_lent(&self) -> bool {
+    /// Whether the session and its open transaction have both locked some key.
+    pub fn shares_any_with(&self, transaction: &Transaction) -> bool {
         !self.lent.is_empty()
+            || self.held.keys().any(|(key, _)| transaction.lock_held(key).is_some())
     }
 
     pub fn count_held(&self) -> usize {

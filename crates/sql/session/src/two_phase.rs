@@ -59,7 +59,7 @@ impl Session {
                 FEATURE_NOT_SUPPORTED,
                 "cannot PREPARE a transaction that has executed LISTEN, UNLISTEN, or NOTIFY"
             );
-        } else if self.advisory.has_lent() {
+        } else if self.advisory.shares_any_with(self.transaction()) {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "cannot PREPARE while holding both session-level and transaction-level locks on the same object"

@@ -70,8 +70,8 @@ pub(super) async fn perform(
             reply(link, tasks.with_live(|node, _| node.release_logs(holder, after))).await;
         }
         Task::LogHolders => reply(link, tasks.with_live(|node, _| node.log_holders())).await,
-        Task::LoggedAfter(after, from) => {
-            reply(link, tasks.with_live(|node, _| node.logged_after(after, from))).await;
+        Task::LogExcerpt { after, through, from } => {
+            reply(link, tasks.with_live(|node, _| node.log_excerpt(after, through, from))).await;
         }
         Task::ReadRows(keys, snapshot) => {
             reply_in_time(link, async { Ok(read_rows(tasks.begin()?, &keys, snapshot).await) })

@@ -79,9 +79,9 @@ const LARGE: &[(&str, &str)] = &[
 ];
 
 /// The rows of every table, in order, and the definitions of its indexes.
-type Contents = BTreeMap<String, Vec<String>>;
+pub type Contents = BTreeMap<String, Vec<String>>;
 
-fn contents(client: &mut Client) -> Result<Contents, tidepool_testbed::postgres::Error> {
+pub fn contents(client: &mut Client) -> Result<Contents, tidepool_testbed::postgres::Error> {
     let mut texts =
         |sql: &str| client.query(sql, &[]).map(|all| all.iter().map(|it| it.get(0)).collect());
     let mut contents = Contents::new();
@@ -96,7 +96,7 @@ fn contents(client: &mut Client) -> Result<Contents, tidepool_testbed::postgres:
 }
 
 #[track_caller]
-fn assert_has(cluster: &Cluster, expected: &Contents, what: &str) {
+pub fn assert_has(cluster: &Cluster, expected: &Contents, what: &str) {
     let found = contents(&mut cluster.connect(0)).unwrap();
     assert_eq!(Vec::from_iter(found.keys()), Vec::from_iter(expected.keys()), "{what}");
     for ((table, found), expected) in found.iter().zip(expected.values()) {

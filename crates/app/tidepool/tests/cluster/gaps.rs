@@ -1,11 +1,13 @@
 //! An archive has few gaps, and a standby goes on across them.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
 
-use crate::archives::{clone_of, followed, stop};
-use crate::backups::{files, restore};
+use crate::archives::{clone_of, followed, operator_of, stop};
+use crate::backups::{files, restore, wait_for_the_archive};
+use crate::copies::side_by_side;
 use crate::standby::eventually_has;
 use crate::start;
 use crate::takeovers::standing_by;
@@ -220,10 +222,162 @@ fn a_promotion_needs_consent_while_commits_reach_a_new_series() {
     let backup = followed(&first, &archive);
     drop(standing_by(&second, &archive));
     full_stop(&first, backup);
-    let (_backup, mut teller) = (followed(&first, &archive), first.connect(0));
+    let _backup = followed(&first, &archive);
+    assert_is_in_use(&first, &second, &archive);
+}
+
+#[test]
+fn a_promotion_needs_consent_while_commits_reach_its_own_series_beside_an_abandoned_one() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let [archive, other] = ["archive", "other"].map(|name| first.scratch().join(name));
+    let _backup = followed(&first, &archive);
+    drop(standing_by(&second, &archive));
+    // As if two backups had been started at once.
+    stop(followed(&first, &other));
+    let abandoned = files(&other).remove(0);
+    std::fs::rename(&abandoned, archive.join(abandoned.file_name().unwrap())).unwrap();
+    assert_is_in_use(&first, &second, &archive);
+}
+
+fn assert_is_in_use(first: &Cluster, second: &Cluster, archive: &Path) {
+    let mut teller = first.connect(0);
     rows(&mut teller, "CREATE TABLE payments (id int)");
     let payment = "INSERT INTO payments VALUES (1); SELECT pg_sleep(0.02)";
     std::thread::spawn(move || while teller.batch_execute(payment).is_ok() {});
-    let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&archive));
+    let refusal = fail(second.tidepool(&["promote", "--from"]).arg(archive));
     assert!(refusal.contains("keep reaching the archive"), "{refusal}");
+}
+
+#[test]
+fn a_promotion_needs_consent_while_an_idle_first_site_is_still_reading_its_rows() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let archive = first.scratch().join("archive");
+    let backup = followed(&first, &archive);
+    drop(standing_by(&second, &archive));
+    full_stop(&first, backup);
+    let fill = "SELECT repeat('x', 500000) FROM generate_series(1, 120)";
+    rows(&mut first.connect(0), &format!("CREATE TABLE payments AS {fill}"));
+    let mut slow = first.tidepool(&["backup", "--follow", "--mib-per-second", "1", "--to"]);
+    let slow = Background::start(slow.arg(&archive).args(["--jobs", "1"]));
+    let has_begun = || files(&archive).get(1).is_some_and(|it| it.join("log/0000000000").exists());
+    eventually("a new series has begun", has_begun);
+    let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert!(refusal.contains("is still writing"), "{refusal}");
+
+    drop(slow);
+    let _backup = followed(&first, &archive);
+    succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert_eq!(rows(&mut second.connect(0), "SELECT count(*) FROM payments"), ["120"]);
+}
+
+#[test]
+fn a_standby_that_has_applied_no_segment_goes_on_without_its_old_series() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, teller) = (first.scratch().join("archive"), &mut first.connect(0));
+    rows(teller, "CREATE TABLE payments (id int)");
+    // Each series ends in segments without writes, and so with no note after them.
+    let idle_series = || {
+        let _backup = followed(&first, &archive);
+        wait_for_the_archive(&archive);
+    };
+    idle_series();
+    drop(standing_by(&second, &archive));
+    std::fs::remove_dir_all(&files(&archive)[0]).unwrap();
+    rows(teller, "INSERT INTO payments VALUES (1)");
+    idle_series();
+    succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+    assert_eq!(rows(&mut second.connect(0), "TABLE payments"), ["1"]);
+}
+
+/// Each update is too large for a crossing's last turn. One of the two is prepared at an end of the gap.
+#[test]
+fn a_standby_crosses_a_gap_in_which_a_large_transactions_rows_change_twice() {
+    let update = "UPDATE documents SET version = 2 * version + 1";
+    let prepare = format!("{SPILLING}; {update}; PREPARE TRANSACTION 'large'");
+    let (prepare, commit) = (prepare.as_str(), "COMMIT PREPARED 'large'");
+    let cases: [[&[&str]; 3]; 2] =
+        [[&[prepare], &[commit, update], &[]], [&[], &[update, prepare], &[commit]]];
+    side_by_side(cases, |[before, within, after]| {
+        let [first, second] = [(); 2].map(|()| start("--nodes 1 --cache-mib 1024"));
+        let archive = first.scratch().join("archive");
+        let run = |all: &[&str]| all.iter().for_each(|sql| _ = rows(&mut first.connect(0), sql));
+        run(&[
+            "CREATE TABLE documents (id int PRIMARY KEY, version int, body text);
+            INSERT INTO documents SELECT n, 0, repeat('x', 100000) FROM generate_series(1, 1400) n",
+        ]);
+        run(before);
+        let backup = followed(&first, &archive);
+        drop(standing_by(&second, &archive));
+        full_stop(&first, backup);
+        run(within);
+        let backup = followed(&first, &archive);
+        run(after);
+        stop(backup);
+        succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
+        let versions = "SELECT version, count(*) FROM documents GROUP BY 1";
+        assert_eq!(rows(&mut second.connect(0), versions), ["3|1400"]);
+    });
+}
+
+#[test]
+fn neither_commits_nor_the_archive_give_way_when_the_logs_fill_while_the_backup_is_away() {
+    side_by_side([None, Some("node1")], |victim| {
+        let cluster = start("--nodes 2 --threads 1");
+        let archive = cluster.scratch().join("archive");
+        let schema = "CREATE TABLE documents (id int PRIMARY KEY, body text);
+            INSERT INTO documents SELECT generate_series(0, 15); CREATE TABLE edits (id int, number int)";
+        rows(&mut cluster.connect(0), schema);
+        stop(followed(&cluster, &archive));
+        let (operator, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
+        let shard = runtime.block_on(operator.view()).unwrap().members.remove(0);
+        let stopped = Instant::now();
+        // Each log gets 80 MB of ordinary commits.
+        side_by_side(0..16, |id| {
+            let edits = format!(
+                "DO $$ BEGIN FOR n IN 1..334 LOOP
+                    UPDATE documents SET body = repeat(md5(n::text), 940) WHERE id = {id};
+                    INSERT INTO edits VALUES ({id}, n); COMMIT;
+                 END LOOP; END $$"
+            );
+            rows(&mut cluster.connect(id % 2), &edits);
+        });
+        // On a crowded machine, the backup may be away for longer than it is waited for.
+        let is_in_time = || stopped.elapsed() < Duration::from_secs(25);
+        let holders = runtime.block_on(operator.log_holders(&shard)).unwrap();
+        assert!(holders.len() == 1 || !is_in_time());
+        victim.into_iter().for_each(|victim| cluster.kill(victim));
+        let backup = followed(&cluster, &archive);
+        assert!(files(&archive).len() == 1 || !is_in_time());
+        stop(backup);
+        let state = "SELECT count(*), sum(number) FROM edits; SELECT md5(body) FROM documents";
+        let expected = rows(&mut cluster.connect(0), state);
+        assert_eq!(rows(&mut restore(&archive, &[]).connect(0), state), expected);
+    });
+}
+
+#[test]
+fn all_nodes_can_be_evicted_at_once_and_join_again() {
+    let cluster = start("--nodes 2");
+    let (archive, nodes) = (cluster.scratch().join("archive"), ["node0", "node1"]);
+    rows(&mut cluster.connect(0), "CREATE TABLE payments (id int)");
+    let backup = followed(&cluster, &archive);
+    let (operator, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let members = || runtime.block_on(operator.view()).unwrap().members;
+    let pay = || {
+        (0..2).for_each(|it| _ = rows(&mut cluster.connect(it), "INSERT INTO payments VALUES (1)"))
+    };
+    for _ in 0..2 {
+        pay();
+        let before = members();
+        nodes.iter().for_each(|node| cluster.pause(node));
+        eventually("all are evicted", || members().is_empty());
+        nodes.iter().for_each(|node| cluster.resume(node));
+        eventually("all have joined", || members().len() == before.len());
+        nodes.iter().for_each(|node| cluster.wait_until_ready(node));
+        pay();
+    }
+    wait_for_the_archive(&archive);
+    stop(backup);
+    assert_eq!(files(&archive).len(), 1);
+    assert_eq!(rows(&mut restore(&archive, &[]).connect(0), "TABLE payments").len(), 8);
 }

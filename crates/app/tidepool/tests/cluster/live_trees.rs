@@ -35,7 +35,7 @@ pub fn heir_of(source: Cluster, command: &str, meanwhile: impl FnOnce(&Cluster))
 }
 
 /// The garbage collector would come to it only a minute later.
-fn assert_no_live_tree_is_listed(cluster: &Cluster) {
+pub fn assert_no_live_tree_is_listed(cluster: &Cluster) {
     let operator = operator_of(cluster);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let listed = operator.scan(TreeId::GARBAGE, KeyRange::default()).await.unwrap().unwrap();

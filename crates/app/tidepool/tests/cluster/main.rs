@@ -103,6 +103,7 @@ mod takeovers;
 mod threads;
 mod thresholds;
 mod two_phase;
+mod unfinished_work;
 mod upgrades;
 mod views;
 mod watchers;

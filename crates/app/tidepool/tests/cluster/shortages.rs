@@ -153,6 +153,19 @@ fn a_row_that_repeats_one_long_string_is_refused_in_time() {
     }
 }
 
+/// With eight threads each has 14 MB.
+fn restart_with_little_room_for_definitions(cluster: &Cluster) -> tidepool_testbed::Background {
+    cluster.terminate("node0");
+    let mut argv = cluster.process("node0").argv;
+    let threads = argv.iter().position(|it| it == "--threads").map(|at| at..at + 2);
+    argv.drain(threads.unwrap_or(0..0));
+    let mut node = cluster.command(&argv[0]);
+    node.args(&argv[1..]).args(["--threads", "8", "--memory-mib", "400"]);
+    let node = tidepool_testbed::Background::start(node.env("TIDEPOOL_LOG", "error"));
+    cluster.wait_until_ready("node0");
+    node
+}
+
 #[test]
 fn definitions_are_bounded() {
     let cluster = start_within_limit("--nodes 1");
@@ -162,15 +175,7 @@ fn definitions_are_bounded() {
         format!("CREATE TABLE t{number} (); COMMENT ON TABLE t{number} IS '{text}'")
     };
     assert_eq!(sqlstate(owner, &comment(0, 13)), "54000");
-    // With eight threads each has 14 MB.
-    cluster.terminate("node0");
-    let mut argv = cluster.process("node0").argv;
-    let threads = argv.iter().position(|it| it == "--threads").map(|at| at..at + 2);
-    argv.drain(threads.unwrap_or(0..0));
-    let mut node = cluster.command(&argv[0]);
-    node.args(&argv[1..]).args(["--threads", "8", "--memory-mib", "400"]);
-    let _node = tidepool_testbed::Background::start(node.env("TIDEPOOL_LOG", "error"));
-    cluster.wait_until_ready("node0");
+    let _node = restart_with_little_room_for_definitions(&cluster);
     let owner = &mut cluster.connect(0);
     (1..=6).for_each(|number| owner.batch_execute(&comment(number, 2)).unwrap());
     assert_eq!(sqlstate(owner, &comment(7, 4)), "54000");
@@ -192,6 +197,26 @@ fn definitions_are_bounded() {
     let commits = Vec::from_iter(commits).into_iter().map(|it| it.join().unwrap());
     assert_eq!(commits.filter(|has_passed| *has_passed).count(), 1);
     assert_eq!(sqlstate(owner, "CREATE DATABASE copy TEMPLATE other"), "54000");
+}
+
+#[test]
+fn prepared_definitions_count_towards_the_bound_and_hold_up_no_others() {
+    let cluster = start_within_limit("--nodes 1");
+    let _node = restart_with_little_room_for_definitions(&cluster);
+    let owner = &mut cluster.connect(0);
+    owner
+        .batch_execute("CREATE TABLE one (); CREATE TABLE other (); SET lock_timeout = '30s'")
+        .unwrap();
+    let comment = |table, megabytes: usize| {
+        format!("COMMENT ON TABLE {table} IS '{}'", "x".repeat(megabytes << 20))
+    };
+    owner
+        .batch_execute(&format!("BEGIN; {}; PREPARE TRANSACTION 'ddl'", comment("one", 9)))
+        .unwrap();
+    owner.batch_execute(&comment("other", 1)).unwrap();
+    assert_eq!(sqlstate(owner, &comment("other", 9)), "54000");
+    owner.batch_execute("ROLLBACK PREPARED 'ddl'").unwrap();
+    owner.batch_execute(&comment("other", 9)).unwrap();
 }
 
 #[test]

@@ -90,3 +90,21 @@ fn a_timeout_ends_every_wait_for_the_log_and_a_lock_timeout_none() {
         if is_logging { "INSERT 0 1" } else { "ERROR 55P03" }
     );
 }
+
+#[test]
+fn a_wait_for_room_in_the_log_is_no_wait_for_a_lock() {
+    let (cluster, archive) = (start("--nodes 1 --threads 1"), tempfile::tempdir().unwrap());
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE documents (body text); SET lock_timeout = '1s'").unwrap();
+    let mut backup = follow(&cluster, archive.path());
+    backup.output_line();
+    backup.pause();
+    let insert = "INSERT INTO documents VALUES (repeat('x', 1000000))";
+    let writing =
+        std::thread::spawn(move || (0..40).try_for_each(|_| client.batch_execute(insert)));
+    let logged = || cluster.metric("tidepool_untrimmed_log_bytes");
+    eventually("they have filled their share", || logged() > f64::from(32 << 20));
+    std::thread::sleep(Duration::from_secs(2));
+    backup.resume();
+    writing.join().unwrap().unwrap();
+}

@@ -302,13 +302,24 @@ impl Series {
 
     /// Returns once the file is durable. It appears whole or not at all, and never replaces another.
     pub async fn write(&self, file: &Sealed) -> Result<(), Error> {
-        let seconds = file.size_bytes() / SLOWEST_BYTES_PER_SECOND;
+        self.persist_in_putting(file.size_bytes(), async || self.put(file).await).await
+    }
+
+    async fn persist_in_putting<T>(
+        &self,
+        bytes: usize,
+        put: impl AsyncFn() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let seconds = bytes / SLOWEST_BYTES_PER_SECOND;
         let patience = PUT_PATIENCE + Duration::from_secs(seconds as u64);
         loop {
-            let outcome = tokio::time::timeout(patience, self.put(file)).await;
-            let Err(error) = outcome.unwrap_or(Err(Error::Silent(patience))) else {
-                self.archive.has_taken_a_file.store(true, Relaxed);
-                return Ok(());
+            let error = match tokio::time::timeout(patience, put()).await {
+                Ok(Ok(answer)) => {
+                    self.archive.has_taken_a_file.store(true, Relaxed);
+                    return Ok(answer);
+                }
+                Ok(Err(error)) => error,
+                Err(_) => Error::Silent(patience),
             };
             let may_pass = match error {
                 Error::Silent(_) | Error::Storage(object_store::Error::Generic { .. }) => true,
@@ -340,10 +351,14 @@ impl Series {
     pub async fn is_kept_from_rivals(&self, segment: u64) -> Result<bool, Error> {
         let name = self.path(File::Log(segment));
         let (same, path) = (self.get(&name).await?, Path::from(name));
-        match self.archive.for_puts.put_opts(&path, same.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
-            outcome => Ok(outcome.map(|_| false)?),
-        }
+        let store = &self.archive.for_puts;
+        let put =
+            async || match store.put_opts(&path, same.clone().into(), PutMode::Create.into()).await
+            {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+                outcome => Ok(outcome.map(|_| false)?),
+            };
+        self.persist_in_putting(same.len(), put).await
     }
 
     pub async fn read<Contents: DeserializeOwned + Send + 'static>(
@@ -479,6 +494,23 @@ pub(crate) async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + '
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_place_that_never_answers_the_test_of_its_conditions_is_given_up() {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+        let directory = tempfile::tempdir().unwrap();
+        let place = directory.path().to_str().unwrap();
+        let mut series =
+            Archive::open(place, &KeyOptions::default(), true).unwrap().series("one".into());
+        series.write(&series.seal_segment(0, Segment::default()).await).await.unwrap();
+        assert!(series.is_kept_from_rivals(0).await.unwrap());
+
+        let silence =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
+        series.archive.for_puts =
+            Arc::new(ThrottledStore::new(series.archive.store.clone(), silence));
+        assert!(matches!(series.is_kept_from_rivals(0).await, Err(Error::Silent(_))));
+    }
 
     #[test]
     fn fuzz_files_whose_checksums_are_right() {

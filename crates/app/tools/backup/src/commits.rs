@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::Timestamp;
 use tidepool_base::control::Member;
 use tidepool_catalog::RESTORE_STATE;
-use tidepool_server::{Logs, Mark, Operator, ServerError, Witness};
+use tidepool_server::{Bookmarks, Logs, Mark, Operator, ServerError, Witness};
 use tokio::time::Instant;
 
 use crate::archive::{Origin, Segment, aside};
@@ -64,26 +64,52 @@ pub(crate) struct Commits<'a> {
     pub archived: Timestamp,
     /// Where the holds stand: at `archived`, or at the start of the last segment.
     held_after: Timestamp,
+    /// Whatever was acknowledged before this is at or below `archived`.
+    time: jiff::Timestamp,
     census: Option<(Instant, Census)>,
+    /// Of the last segment, if this run has read it.
+    bookmarks: Option<Bookmarks>,
+    /// All witnesses have been evicted since then, so only the bookmarks can tell that nothing is missed.
+    was_interrupted: bool,
+}
+
+/// How a segment was read.
+pub(crate) struct Reading {
+    pub log_bytes: usize,
+    /// If not, it ends before the present, since the logs had too much for one.
+    pub has_caught_up: bool,
 }
 
 impl<'a> Commits<'a> {
     /// Holds the logs. The caller then sets `archived` to a snapshot that it takes afterwards.
     pub async fn hold(operator: &'a Operator) -> Result<Commits<'a>, ServerError> {
-        let witnesses = BTreeSet::new();
-        let (holder, archived) = (u64::from(rand::random::<u32>()) << u32::BITS, Timestamp::ZERO);
-        let held_after = archived;
-        let mut commits =
-            Commits { operator, holder, witnesses, archived, held_after, census: None };
+        let holder = u64::from(rand::random::<u32>()) << u32::BITS;
+        let holds = Holds { holder, witnesses: BTreeSet::new() };
+        let mut commits = Commits::resume(operator, holds, Timestamp::ZERO, jiff::Timestamp::now());
         commits.witnesses = commits.renew(&operator.view().await?.members).await?;
         Ok(commits)
     }
 
     /// Takes over from a run that has stored the log up to `archived`. The next segment will tell
     /// whether its holds have lasted, and have not moved past that.
-    pub fn resume(operator: &'a Operator, holds: Holds, archived: Timestamp) -> Commits<'a> {
+    pub fn resume(
+        operator: &'a Operator,
+        holds: Holds,
+        archived: Timestamp,
+        time: jiff::Timestamp,
+    ) -> Commits<'a> {
         let Holds { holder, witnesses } = holds;
-        Commits { operator, holder, witnesses, archived, held_after: archived, census: None }
+        Commits {
+            operator,
+            holder,
+            witnesses,
+            archived,
+            held_after: archived,
+            time,
+            census: None,
+            bookmarks: None,
+            was_interrupted: false,
+        }
     }
 
     pub fn tag(&self) -> SeriesTag {
@@ -109,8 +135,12 @@ impl<'a> Commits<'a> {
         }
     }
 
-    /// Fails unless one of the holds that `still` names has had no break since the last segment.
-    fn check_witnesses(&self, still: &BTreeSet<Witness>, members: &[Member]) -> Result<(), Error> {
+    /// Fails unless one of the holds that `still` names has had no break since the last segment, or none but an eviction.
+    fn check_witnesses(
+        &mut self,
+        still: &BTreeSet<Witness>,
+        members: &[Member],
+    ) -> Result<(), Error> {
         // One that is only slow to answer, or short of a lease, may yet vouch for us.
         let may_vouch = |witness: &Witness| {
             members.iter().any(|member| member.incarnation == witness.node && !member.is_leaving())
@@ -120,6 +150,10 @@ impl<'a> Commits<'a> {
             false => Ok(()),
             true if self.witnesses.iter().any(may_vouch) => {
                 Err(ServerError::Refused("no node that holds the logs answers".into()).into())
+            }
+            true if self.witnesses.iter().any(|it| still.contains(&it.until_eviction())) => {
+                self.was_interrupted = true;
+                Ok(())
             }
             true => Err(Error::Gap),
         }
@@ -140,24 +174,31 @@ impl<'a> Commits<'a> {
     /// Everything from the end of the last segment until now. The logs are no longer held for the
     /// last one, so the caller must have stored it, or else changed the holder. After
     /// [`Error::Cluster`] it may try again.
-    /// Also says how many bytes of log it read.
-    pub async fn next_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, usize), Error> {
+    pub async fn next_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, Reading), Error> {
         let (operator, after) = (self.operator, self.archived);
         if self.census.as_ref().is_none_or(|(taken, _)| taken.elapsed() >= CENSUS_INTERVAL) {
             self.census = Some((Instant::now(), Census::take(operator).await?));
         }
-        let time = jiff::Timestamp::now();
-        let Mark { through, view, newest_incarnation } = operator.mark().await?;
+        let asked = jiff::Timestamp::now();
+        let Mark { through: present, view, newest_incarnation } = operator.mark().await?;
         let until = jiff::Timestamp::now();
         self.held_after = after;
         let before = self.renew(&view.members).await?;
 
-        let logs = Logs::read(operator, &view, after).await?;
+        let mut logs = Logs::read(operator, &view, after, present).await?;
         let still = self.renew(&view.members).await?;
         self.check_witnesses(&still, &view.members)?;
 
-        let bytes = logs.size_bytes();
-        let mut writes = aside(move || logs.merge(through)).await?;
+        if self.was_interrupted {
+            let view = operator.view().await?;
+            if !self.bookmarks.as_ref().is_some_and(|it| logs.continue_from(it, &view)) {
+                return Err(Error::Gap);
+            }
+        }
+
+        let (through, bookmarks) = (logs.through(), logs.bookmarks.take());
+        let reading = Reading { log_bytes: logs.size_bytes(), has_caught_up: through == present };
+        let mut writes = aside(move || logs.merge()).await?;
         writes.retain(|(_, row, _)| row.tree != tidepool_base::TreeId::EVENTS);
         // A restore writes its pages past the logs.
         if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE && !history::is_note(row)) {
@@ -167,30 +208,42 @@ impl<'a> Commits<'a> {
         // The witnesses have shown that the series is this cluster's. If that has died just now, the
         // segment is as good as unread, and must not stand in the way of its next series.
         if !notes.cover(&writes).await {
-            operator.mark().await?;
-            self.check_witnesses(&self.renew(&view.members).await?, &view.members)?;
+            let members = operator.mark().await?.view.members;
+            if self.renew(&members).await?.is_disjoint(&still) {
+                return Err(
+                    ServerError::Refused("no node that holds the logs answers".into()).into()
+                );
+            }
             notes.owe(&writes);
         }
 
         (self.witnesses, self.archived) = (&before & &still, through);
         self.witnesses.retain(|it| view.members.iter().any(|member| member.incarnation == it.node));
+        (self.bookmarks, self.was_interrupted) = (bookmarks, false);
+        if reading.has_caught_up {
+            self.time = asked;
+        }
         let holds = Some(Holds { holder: self.holder, witnesses: self.witnesses.clone() });
         let (moments, note) = (Vec::new(), notes.last());
         let segment = Segment {
             after,
             through,
-            time,
+            time: self.time,
             until,
             holds,
             newest_incarnation,
             moments,
             writes,
             note,
-            census: self.census.as_ref().map(|(_, census)| census.clone()),
+            census: self
+                .census
+                .as_ref()
+                .map(|(_, census)| census.clone())
+                .filter(|it| it.after <= through),
             fingerprints: Vec::new(),
             clock: None,
         };
-        Ok((segment, bytes))
+        Ok((segment, reading))
     }
 
     /// Saves the cluster from waiting for the holds to lapse.

@@ -36,6 +36,8 @@ impl Coverage {
         Ok(())
     }
 
+    /// Only for a base of an earlier release, which read no empty tree of a prepared transaction.
+    ///
     /// A prepared transaction's writes are in its record. So its new trees are still empty, unless it has spilled to them, or
     /// a load has filled them, in which case the record takes them off the list of garbage. `catalog` is the whole base's.
     pub fn excuse_empty_trees(&mut self, catalog: &BTreeMap<RowKey, Change>) {

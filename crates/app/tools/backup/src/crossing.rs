@@ -2,6 +2,9 @@
 //!
 //! It compares its rows with those of the goal, and writes the differences as one large transaction: intents in many turns, and
 //! then one turn with their outcome, the catalog and the new position. So until that turn it shows what it did, and can be promoted.
+//!
+//! Of two intents on a key only one may count. So the first site's large transactions that have ended in the gap count as failed here,
+//! and what they have committed is among the differences.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +19,7 @@ use tidepool_txn::{LockMode, RowKey, note_key, noted_writer};
 use crate::Error;
 use crate::archive::File;
 use crate::changes::{Changes, size_bytes};
-use crate::large::intent_of;
+use crate::large::{intent_of, with_intents};
 use crate::plan::Plan;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, garbage};
@@ -73,7 +76,8 @@ impl<'a> Crossing<'a> {
         let freed = trees.follow(changes.iter().map(|(row, change)| (row, change)));
         dead.extend(freed.map_err(Error::of_catalog)?.into_iter().chain(self.noted.clone()));
         changes.extend(dead.into_iter().filter(|it| !self.plan.trees.is_kept(*it)).map(garbage));
-        let goal = self.plan.position().await?;
+        let (goal, note) = self.plan.position().await?;
+        changes.extend(note);
         self.target.overriding_readers(patience_with_readers, self.advance(goal, changes)).await
     }
 
@@ -141,15 +145,15 @@ impl<'a> Crossing<'a> {
         own: Option<&[u8]>,
         wanted: Option<&[u8]>,
     ) -> Result<(), Error> {
-        // The last turn also brings the outcomes of the first site's writers, which resolves their intents here.
-        let (resolved, is_rewritten) = self.plan.outcomes.settle(own);
-        let Covered { row: committed, intents: mut missing } = self.plan.outcomes.settle(wanted).0;
+        let mut resolved = with_intents(own);
+        resolved.intents.retain(|intent| !self.plan.outcomes.has(intent.writer));
+        let Covered { row: committed, intents: mut missing } = self.plan.outcomes.settle(wanted);
         let has_intents = !missing.is_empty();
         missing.retain(|intent| !resolved.intents.contains(intent));
         let intent = match (committed == resolved.row, &missing[..]) {
-            (true, []) if !(is_rewritten && has_intents) => return Ok(()),
-            (true, [only]) if !is_rewritten => only.clone(),
-            (false, _) if !is_rewritten && !has_intents => Intent {
+            (true, []) => return Ok(()),
+            (true, [only]) => only.clone(),
+            (false, _) if !has_intents => Intent {
                 writer: self.writer,
                 mode: LockMode::Update,
                 is_whole: true,
@@ -177,8 +181,8 @@ impl<'a> Crossing<'a> {
                 let row = RowKey { tree, key: key.into() };
                 match wanted.remove(&row) {
                     Some(Change::Put(same)) if same[..] == *own => {}
-                    // It is an earlier crossing's.
-                    None if tree == TreeId::OUTCOMES => {}
+                    // An earlier crossing has written it.
+                    _ if tree == TreeId::OUTCOMES => {}
                     None if tree == TreeId::SPILLS => {
                         // Only a crossing's notes go before their writer has an outcome.
                         let outcome = noted_writer(key).map(WriterId::outcome_key);
@@ -192,7 +196,10 @@ impl<'a> Crossing<'a> {
                 }
             }
         }
-        wanted.into_iter().try_for_each(|(row, change)| self.write_last(row, change))
+        wanted.into_iter().try_for_each(|(row, change)| match row.tree {
+            TreeId::OUTCOMES => self.write_last(row, Change::Put(Undone::everything().encode())),
+            _ => self.write_last(row, change),
+        })
     }
 
     fn write_last(&mut self, row: RowKey, change: Change) -> Result<(), Error> {
@@ -302,7 +309,7 @@ impl Span {
 
         let mut rows = BTreeMap::new();
         for (key, row) in stored {
-            let (at, mut covered) = (RowKey { tree, key: key.into() }, plan.outcomes.settle(row).0);
+            let (at, mut covered) = (RowKey { tree, key: key.into() }, plan.outcomes.settle(row));
             let committed = match self.committed.by_key.get(&at) {
                 None => covered.row.map(Row::from),
                 Some(Change::Delete) => None,

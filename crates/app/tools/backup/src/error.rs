@@ -130,6 +130,11 @@ pub enum Error {
          promote again, or consent with --accept-loss"
     )]
     FirstSiteInUse,
+    #[error(
+        "the first site is still writing {0}, and its commits since the archive broke off would be lost; promote again \
+         once that backup is complete, or consent with --accept-loss"
+    )]
+    BackupUnderWay(String),
     #[error("this cluster has been promoted, and follows no archive any more")]
     Promoted,
     #[error(
@@ -139,7 +144,9 @@ pub enum Error {
     Abandoned { time: jiff::Timestamp, cause: Box<Error> },
     #[error("another run has moved the standby on")]
     Outrun,
-    #[error("too much must change at once, so it takes a new cluster to follow")]
+    #[error(
+        "too much must change at once. Let the first site's large and prepared transactions end, or follow with a new cluster"
+    )]
     TooFar,
     #[error("this cluster has freed {0:?}, so it takes a new one to follow")]
     FreedTree(TreeId),

@@ -17,6 +17,10 @@ pub(crate) fn intent_of(change: &Change) -> Option<Intent<'_>> {
     if let Change::Put(row) = change { Intent::decode(row) } else { None }
 }
 
+pub(crate) fn with_intents(row: Option<&[u8]>) -> Covered<'_> {
+    row.and_then(Covered::decode).unwrap_or(Covered { row, intents: Default::default() })
+}
+
 impl Outcomes {
     /// Takes note of a write, if it is an outcome.
     pub fn follow(&mut self, timestamp: Timestamp, row: &RowKey, change: &Change) {
@@ -36,19 +40,21 @@ impl Outcomes {
         }
     }
 
-    /// What a row comes to that was read with its intents, and whether any of those has written it.
-    pub fn settle<'a>(&self, row: Option<&'a [u8]>) -> (Covered<'a>, bool) {
-        let plain = Covered { row, intents: Default::default() };
-        let (mut covered, mut is_rewritten) =
-            (row.and_then(Covered::decode).unwrap_or(plain), false);
+    pub fn has(&self, writer: WriterId) -> bool {
+        self.0.contains_key(&writer)
+    }
+
+    /// What a row comes to that was read with its intents.
+    pub fn settle<'a>(&self, row: Option<&'a [u8]>) -> Covered<'a> {
+        let mut covered = with_intents(row);
         covered.intents.retain(|intent| {
             let Some((_, undone)) = self.0.get(&intent.writer) else { return true };
             if let Some(written) = intent.last_write(Step::MAX, undone) {
-                (covered.row, is_rewritten) = (written, true);
+                covered.row = written;
             }
             false
         });
-        (covered, is_rewritten)
+        covered
     }
 
     /// The same for a page that has been made of a base's rows.

@@ -8,6 +8,7 @@ mod coverage;
 mod crossing;
 mod envelope;
 mod error;
+mod first_site;
 mod history;
 mod large;
 mod moments;

@@ -158,7 +158,9 @@ impl Plan {
             progress.inc(1);
         }
         drop(files);
-        coverage.excuse_empty_trees(&catalog.by_key);
+        if plan.series.origin().is_none_or(|it| it.tag.is_none()) {
+            coverage.excuse_empty_trees(&catalog.by_key);
+        }
         plan.coverage = coverage;
         let mut outcomes = Outcomes::default();
         // Any that is not older than all pieces is in the log too.
@@ -225,18 +227,21 @@ impl Plan {
         KeyRange { start: start.key.clone(), end: next.map(|(next, _)| next.key.clone()) }
     }
 
-    /// Of a standby that has come to the goal.
-    pub async fn position(&self) -> Result<Position, Error> {
+    /// Of a standby that has come to the goal, with the write that keeps the goal's note there.
+    pub async fn position(&self) -> Result<(Position, Option<(RowKey, Change)>), Error> {
         let Goal { series, last_segment, through, time, .. } = self.goal.clone();
-        Ok(Position {
+        let Segment { until, note, .. } = self.series.segment_without_writes(last_segment).await?;
+        let position = Position {
             series,
             next_segment: last_segment + 1,
             through,
             time,
-            until: self.series.segment(last_segment).await?.until,
+            until,
             newest_incarnation: self.newest_incarnation,
             listed: self.trees.listed.clone(),
-        })
+        };
+        let kept = note.map(|note| note.kept_at(&position));
+        Ok((position, kept))
     }
 
     /// The catalog's trees are written last.

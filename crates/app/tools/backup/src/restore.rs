@@ -135,8 +135,9 @@ async fn write(
     progress.abandon();
     let catalog = std::mem::take(&mut plan.catalog);
     expect_no_other_definitions(target, &catalog).await?;
-    let last = State { turn: 2, stage: last_stage(plan).await? };
-    write_catalog(target, catalog, &last).await?;
+    let (stage, note) = last_stage(plan).await?;
+    let last = State { turn: 2, stage };
+    write_catalog(target, catalog, &last, note).await?;
     Ok(last.stage)
 }
 
@@ -195,7 +196,12 @@ async fn write_log(
 ///
 /// Behind them, and behind the same curtain, come the prepared transactions, whose table locks would keep them out. Each
 /// heading follows its pieces. The notes of intents follow those and the outcomes, or their writers could be taken for failed.
-async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Result<(), Error> {
+async fn write_catalog(
+    target: &Target,
+    catalog: Changes,
+    last: &State,
+    note: Option<(RowKey, Change)>,
+) -> Result<(), Error> {
     let place = |row: &RowKey| match row.tree {
         OBJECTS => Some(0),
         TreeId::PREPARED => Some(1 + u8::from(Heading::name_in(&row.key).is_some())),
@@ -218,12 +224,14 @@ async fn write_catalog(target: &Target, catalog: Changes, last: &State) -> Resul
     if matches!(last.stage, Stage::Restored { .. }) {
         last_part.extend(target.skip_of_transaction_ids().await?);
     }
+    last_part.extend(note);
     target.advance(last, last_part).await.map(drop)
 }
 
-async fn last_stage(plan: Plan) -> Result<Stage, Error> {
+async fn last_stage(plan: Plan) -> Result<(Stage, Option<(RowKey, Change)>), Error> {
     if !plan.goal.is_for_standby {
-        return Ok(Stage::Restored { goal: plan.goal, is_reported: false });
+        return Ok((Stage::Restored { goal: plan.goal, is_reported: false }, None));
     }
-    Ok(Stage::Following(plan.position().await?))
+    let (position, note) = plan.position().await?;
+    Ok((Stage::Following(position), note))
 }

@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use tidepool_base::{Change, KeyRange, TreeId};
 use tidepool_catalog::{LiveTrees, standby_mark};
 use tidepool_server::{ClusterOptions, Milestone, Turn};
+use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
@@ -22,16 +23,11 @@ use crate::plan::{Goal, Plan, Wish};
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
-use crate::{Error, restore, survey};
+use crate::{Error, first_site, restore, survey};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
-/// As a promotion begins, so many may still come with what was committed before it.
-const SEGMENTS_UNDER_WAY: u64 = 2;
-const SEGMENTS_WATCHED: u64 = 2;
-/// After this long without a segment, a promotion takes the first site to be gone.
-const WATCHED_SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, clap::Args)]
 pub struct StandbyOptions {
@@ -115,7 +111,7 @@ pub async fn standby(
             Err(error) => return Err(error),
         }
         if heard.elapsed() >= SILENCE {
-            follower = Follower::load(&target, &archive).await?;
+            follower.reload().await?;
             let stopping = async {
                 while !stop.get() {
                     sleep(POLL).await;
@@ -138,53 +134,10 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
     if let Some(archive) = archive.as_ref().filter(|_| !options.accept_loss)
         && let Some(State { stage: Stage::Following(position), .. }) = target.state().await?
-        // Catching up has better words for whatever is wrong with the place.
-        && let Ok(true) = gains_commits(archive, position).await
     {
-        return Err(Error::FirstSiteInUse);
+        first_site::expect_nothing_left_behind(archive, &archive.series(position.series)).await?;
     }
     target.overriding_readers(POLL, take_over(&target, archive.as_ref())).await
-}
-
-/// Whether writes to tables keep reaching the archive. A first site that is up but idle sends segments without any.
-async fn gains_commits(archive: &Archive, position: Position) -> Result<bool, Error> {
-    let successor = successor(archive, &position).await?;
-    let (series, known) =
-        successor.unwrap_or((archive.series(position.series), position.next_segment - 1));
-    let Some(last) = series.last_segment(known).await? else { return Ok(false) };
-    for count in 1..=SEGMENTS_UNDER_WAY + SEGMENTS_WATCHED {
-        let since = Instant::now();
-        let segment = loop {
-            match series.segment(last + count).await {
-                Err(Error::Missing(_)) if since.elapsed() < WATCHED_SILENCE => sleep(POLL).await,
-                Err(Error::Missing(_)) => return Ok(false),
-                segment => break segment?,
-            }
-        };
-        if count > SEGMENTS_UNDER_WAY
-            && segment.writes.iter().any(|it| it.1.tree >= TreeId::FIRST_UNRESERVED)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// The series that has taken the place of the standby's, complete or not, and the last segment of it that this key opens.
-async fn successor(archive: &Archive, position: &Position) -> Result<Option<(Series, u64)>, Error> {
-    let own = archive.series(position.series.clone());
-    let later = survey::all(archive).await?.into_iter().filter(|it| {
-        it.series.name != own.name
-            && may_continue(it, &own)
-            && it.end.as_ref().is_some_and(|(_, end)| end.through > position.through)
-    });
-    Ok(later.max_by_key(Survey::reach).and_then(|it| Some((it.series, it.end?.0))))
-}
-
-fn may_continue(other: &Survey, own: &Series) -> bool {
-    let cluster = own.origin().map(|it| it.cluster);
-    other.is_followed()
-        && other.series.origin().is_some_and(|it| it.tag.is_some() && Some(it.cluster) == cluster)
 }
 
 async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promoted, Error> {
@@ -238,6 +191,8 @@ struct Follower<'a> {
     at: Cursor,
     /// The next, if it has been read meanwhile.
     next: Option<Schedule>,
+    /// The rows of the transactions that were unfinished at a goal which proved too far. It is worth trying again once one has gone.
+    obstacles: Vec<RowKey>,
 }
 
 impl<'a> Follower<'a> {
@@ -258,7 +213,14 @@ impl<'a> Follower<'a> {
             series: archive.series(position.series.clone()),
             at: Cursor { turn, position, trees },
             next: None,
+            obstacles: Vec::new(),
         })
+    }
+
+    async fn reload(&mut self) -> Result<(), Error> {
+        let loaded = Follower::load(self.target, self.archive).await?;
+        *self = Follower { obstacles: std::mem::take(&mut self.obstacles), ..loaded };
+        Ok(())
     }
 
     /// Applies the next segments, and says whether there were any.
@@ -274,7 +236,7 @@ impl<'a> Follower<'a> {
         let (taken, next) = tokio::join!(self.take_turns(waves, &end), self.schedule(end.clone()));
         match taken? {
             true => (self.at, self.next) = (end, next.ok()),
-            false => *self = Follower::load(self.target, self.archive).await?,
+            false => self.reload().await?,
         }
         Ok(true)
     }
@@ -297,8 +259,13 @@ impl<'a> Follower<'a> {
         Ok(false)
     }
 
+    /// Whether a series that this key opens, complete or not, has taken the place of its own.
     async fn has_successor(&self) -> Result<bool, Error> {
-        Ok(successor(self.archive, &self.at.position).await?.is_some())
+        Ok(survey::all(self.archive).await?.iter().any(|it| {
+            it.series.name != self.series.name
+                && it.may_continue(&self.series)
+                && it.end.as_ref().is_some_and(|(_, end)| end.through > self.at.position.through)
+        }))
     }
 
     async fn schedule(&self, start: Cursor) -> Result<Schedule, Error> {
@@ -376,15 +343,25 @@ impl<'a> Follower<'a> {
                 return outcome;
             }
             let Some(goal) = self.goal_beyond().await? else { break outcome? };
+            let is_nearest = self.obstacles.is_empty();
             match self.cross(goal, POLL).await {
-                Err(Error::Outrun) => *self = Follower::load(self.target, self.archive).await?,
+                Err(Error::TooFar) if is_nearest && !self.obstacles.is_empty() => {
+                    self.reload().await?
+                }
+                Err(Error::Outrun) => self.reload().await?,
                 outcome => outcome?,
             }
         }
-        match self.later_series().await?.into_iter().find(Survey::is_complete) {
-            Some(later) => Err(Error::Overtaken(later.series.name)),
-            None => Ok(()),
+        for later in self.later_series().await? {
+            if later.is_complete() {
+                return Err(Error::Overtaken(later.series.name));
+            }
+            tracing::warn!(
+                "doing without the commits in {}, which was never completed",
+                later.series.name
+            );
         }
+        Ok(())
     }
 
     async fn finish_series(&mut self) -> Result<(), Error> {
@@ -403,12 +380,13 @@ impl<'a> Follower<'a> {
     }
 
     /// The nearest state of the newest base that is followed, unless the standby has passed it, or the way there is its next segment.
+    /// If that was too far, its last state.
     async fn goal_beyond(&self) -> Result<Option<Goal>, Error> {
         let Position { through, next_segment, .. } = self.at.position;
         let surveys = survey::all(self.archive)
             .await?
             .into_iter()
-            .filter(|it| may_continue(it, &self.series) && !it.manifests.is_empty());
+            .filter(|it| it.may_continue(&self.series) && !it.manifests.is_empty());
         let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
             surveys.max_by_key(Survey::reach)
         else {
@@ -420,7 +398,7 @@ impl<'a> Follower<'a> {
             return Ok(None);
         }
         let first = series.segment_without_writes(newest.first_restorable).await?;
-        Ok(Some(match first.through >= through {
+        Ok(Some(match first.through >= through && self.obstacles.is_empty() {
             true => Goal::new(&series, newest, newest.first_restorable, first.end()),
             false => Goal::new(&series, newest, last, end.end()),
         }))
@@ -437,9 +415,20 @@ impl<'a> Follower<'a> {
         {
             return Err(error);
         }
-        Crossing::new(self.target, &plan, self.at.clone()).run(patience_with_readers).await?;
-        *self = Follower::load(self.target, self.archive).await?;
-        Ok(())
+        let catalog = &plan.catalog.by_key;
+        if !self.obstacles.is_empty() && self.obstacles.iter().all(|it| catalog.contains_key(it)) {
+            return Err(Error::TooFar);
+        }
+        let outcome =
+            Crossing::new(self.target, &plan, self.at.clone()).run(patience_with_readers).await;
+        self.obstacles.clear();
+        if let Err(Error::TooFar) = outcome {
+            let is_unfinished =
+                |row: &&RowKey| [TreeId::SPILLS, TreeId::PREPARED].contains(&row.tree);
+            self.obstacles.extend(catalog.keys().filter(is_unfinished).cloned());
+        }
+        outcome?;
+        self.reload().await
     }
 
     /// For when the next segment does not come. Fails only if waiting is of no use.
@@ -460,13 +449,21 @@ impl<'a> Follower<'a> {
                 // The next step tells whether a series with this key is under way.
                 return if matches!(next, Err(Error::Key { .. })) { Ok(()) } else { next };
             }
-            let mut followed = self.later_series().await?.into_iter().filter(Survey::is_followed);
-            followed.find_map(|it| it.flaw).map_or(Ok(()), Err)
+            let mut followed = self.later_series().await?;
+            followed.retain(Survey::is_followed);
+            match followed.last().map(|it| &it.series.name) {
+                Some(series) => {
+                    tracing::warn!(stands_at = %time, series, "the archive broke off, and its new backup is not complete")
+                }
+                None => tracing::warn!(stands_at = %time, "nothing reaches the archive"),
+            }
+            followed.into_iter().find_map(|it| it.flaw).map_or(Ok(()), Err)
         };
         match looking.await {
             Err(error)
                 if error.may_pass()
                     || error.is_loss()
+                    || matches!(error, Error::TooFar) && !self.obstacles.is_empty()
                     || matches!(error, Error::WrongPlace { .. } | Error::MayGoFurther { .. }) =>
             {
                 tracing::error!(%error, stands_at = %time, "cannot follow the archive");

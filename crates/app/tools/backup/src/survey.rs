@@ -81,6 +81,16 @@ impl Survey {
             || self.summary.as_ref().is_some_and(|it| it.is_followed)
     }
 
+    /// Whether a standby of the other series could go on in this one.
+    pub fn may_continue(&self, other: &Series) -> bool {
+        let cluster = other.origin().map(|it| it.cluster);
+        self.is_followed()
+            && self
+                .series
+                .origin()
+                .is_some_and(|it| it.tag.is_some() && Some(it.cluster) == cluster)
+    }
+
     pub fn reach(&self) -> (bool, Timestamp) {
         let read = self.end.as_ref().map_or(Timestamp::ZERO, |(_, end)| end.through);
         reach(&self.series, self.summary.as_ref().map_or(read, |it| it.through))

@@ -303,7 +303,7 @@ async fn find_earlier_run<'a>(
     };
     let is_damaged = |error| matches!(error, Error::Damaged { .. } | Error::Unreadable { .. });
     let Some(holds) = end.holds.filter(|_| series.origin().is_some()) else { return Ok(None) };
-    let commits = Commits::resume(operator, holds, end.through);
+    let commits = Commits::resume(operator, holds, end.through, end.time);
     // After a damaged segment, nothing more of the series could be restored. And the earlier run may still be writing.
     if series.segment(last + 1).await.is_err_and(is_damaged)
         || !series.is_kept_from_rivals(last).await?
@@ -345,7 +345,7 @@ impl Run<'_> {
             if is_last && number > first {
                 self.notes.write().await;
             }
-            let (mut segment, bytes) = self
+            let (mut segment, reading) = self
                 .source
                 .patience
                 .persist(async || commits.next_segment(&self.notes).await)
@@ -356,12 +356,13 @@ impl Run<'_> {
             segment.moments.sort_by_key(|moment| moment.snapshot);
             segment.holds.take_if(|_| !self.options.follow);
             segment.fingerprints.clone_from(&self.fingerprints.borrow());
-            self.clock.update(|clock| Some(clock?.showing(segment.time).showing(segment.until)));
+            let shown = if reading.has_caught_up { segment.time } else { segment.until };
+            self.clock.update(|clock| Some(clock?.showing(shown).showing(segment.until)));
             segment.clock = self.clock.get();
             let (through, time) = (segment.through, segment.time);
             let file = self.series.seal_segment(number, segment).await;
             backlog.push(Unstored { file, through, time });
-            if is_last {
+            if is_last && reading.has_caught_up {
                 break;
             }
             if timeout(ARCHIVE_PATIENCE, backlog.shrunk_to(0)).await.is_err() {
@@ -373,7 +374,7 @@ impl Run<'_> {
                 self.source.patience.persist(async || commits.change_holder().await).await?;
             }
             // The logs are held for this segment until the next begins, and a load waits for that.
-            if bytes < BUSY_SEGMENT_BYTES {
+            if reading.has_caught_up && reading.log_bytes < BUSY_SEGMENT_BYTES {
                 let mut awaited = self.awaited.subscribe();
                 timeout_at(began + SEGMENT_INTERVAL, awaited.wait_for(|&it| it > through))
                     .await

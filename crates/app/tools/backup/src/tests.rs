@@ -219,15 +219,17 @@ async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
     };
     let halves = [("", Some("m")), ("m", None)];
     let (loaded, replaced) = (Some(Change::Delete), Some(Change::Put(Default::default())));
-    for (listing, stored, is_whole) in [
-        (&loaded, 0..0, false),
-        (&loaded, 0..1, false),
-        (&loaded, 1..2, false),
-        (&loaded, 0..2, true),
-        // Earlier releases read no tree that a prepared transaction had only made.
-        (&None, 0..0, true),
-        (&replaced, 0..0, true),
-    ] {
+    let mut cases = Vec::new();
+    for listing in [&None, &loaded, &replaced] {
+        let parts = [(0..0, false), (0..1, false), (1..2, false), (0..2, true)];
+        cases.extend(parts.clone().map(|it| (Some(SeriesTag(0)), listing, it)));
+        // Earlier releases gave no tag, and read no tree that a prepared transaction had only made.
+        match *listing == loaded {
+            true => cases.extend(parts.map(|it| (None, listing, it))),
+            false => cases.push((None, listing, (0..0, true))),
+        }
+    }
+    for (tag, listing, (stored, is_whole)) in cases {
         let entry = tidepool_catalog::garbage_entry(LOADED);
         let writes = Vec::from_iter(listing.clone().map(|change| (entry, change)));
         let prepared = TransactionId { node: Incarnation(1), number: 1 };
@@ -240,7 +242,7 @@ async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
         pieces.extend(halves[stored].iter().map(|&(start, next)| piece(LOADED, start, next)));
 
         let place = Place::new();
-        let series = place.series(1, 0);
+        let series = place.0.new_series(Origin { cluster: ClusterId(1), start: Timestamp(0), tag });
         write(&series, 0..1, off_by(0)).await;
         series.write(&series.seal(File::Rows { base: 0, number: 0 }, pieces).await).await.unwrap();
         let mut goal = Plan::choose(&place.0, Wish::Latest).await.unwrap().goal;

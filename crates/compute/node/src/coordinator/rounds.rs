@@ -83,14 +83,15 @@ impl Rounds {
             issued: self.findings.issued,
             watermark: all.installed_through,
             horizon: all.horizon,
-            saved_through: all.saved_through,
+            marks: all.marks,
             is_hurried: all.has_long_log,
             some_log_is_full: all.has_full_log,
+            some_shelf_is_full: all.has_full_shelf,
             waivers: all.waivers,
         };
 
         // Former members committed only in earlier epochs.
-        if all.saved_through >= Timestamp::start_of(shard.standing.view.epoch)
+        if all.marks.archived_through >= Timestamp::start_of(shard.standing.view.epoch)
             && !shard.standing.view.former.is_empty()
             && !std::mem::replace(&mut self.has_retired_logs, true)
         {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidepool_base::control::View;
 use tidepool_base::storage::LogIndex;
 use tidepool_base::{Epoch, Incarnation, Moment, Timestamp};
@@ -57,7 +56,7 @@ impl LiveShard {
             sibling_posts: self.services.outbox.messages.sibling_posts,
             log_appends: log.end(),
             log_appended_bytes: log.appended_bytes,
-            untrimmed_log_bytes: log.size_bytes() as u64,
+            untrimmed_log_bytes: log.untrimmed_bytes() as u64,
             stuck_logs: log.is_stuck(self.services.now).into(),
             open_transactions: self.transactions.iter().len() as u64,
             cache: self.services.cache.counters(),
@@ -118,6 +117,17 @@ impl LiveShard {
         (is_counted && now < standing.lease_until).then_some(&mut self.reporter.holds)
     }
 
+    pub(crate) fn bequeath_holds(&mut self, now: Moment) -> crate::Holds {
+        let mut holds = std::mem::take(&mut self.reporter.holds);
+        holds.outlast_eviction(self.services.me, now.min(self.services.standing.lease_until));
+        holds
+    }
+
+    pub(crate) fn take_up_holds(&mut self, now: Moment, mut holds: crate::Holds) {
+        holds.take_up_again(now);
+        self.reporter.holds = holds;
+    }
+
     pub fn release_logs(&mut self, holder: u64, after: Timestamp) {
         self.reporter.holds.release(holder, after);
     }
@@ -152,9 +162,13 @@ impl LiveShard {
         self.services.progress.watermark
     }
 
-    /// Some untrimmed entries of this shard's own log that have a record above `after`, starting at
-    /// `from`, and where to go on if there are more. Records above the watermark may not be durable.
-    pub fn logged_after(&self, after: Timestamp, from: LogIndex) -> (Vec<Bytes>, Option<LogIndex>) {
-        self.services.log.logged_after(after, from)
+    /// Of this shard's own log: the commits above `after` and at or below `through`, starting at the entry `from`.
+    pub fn log_excerpt(
+        &self,
+        after: Timestamp,
+        through: Timestamp,
+        from: LogIndex,
+    ) -> crate::LogExcerpt {
+        self.services.log.excerpt(after, through, from)
     }
 }

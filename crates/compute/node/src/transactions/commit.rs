@@ -624,7 +624,14 @@ impl Transaction {
     }
 
     pub fn is_past_locks(&self) -> bool {
-        matches!(&self.work, Work::Committing(it) if !it.may_wait_for_others())
+        match &self.work {
+            Work::Committing(committing) => !committing.may_wait_for_others(),
+            // It waits for its log or its lease.
+            Work::Parked(tidepool_protocol::Request::Commit(_)) => {
+                self.handover.predecessor.is_none()
+            }
+            _ => false,
+        }
     }
 
     pub fn committing(&mut self) -> &mut Committing {

@@ -517,10 +517,13 @@ impl Transaction {
 /// The `failure` of a transaction that has simply had its commit.
 const COMMIT_IS_OVER: EngineError = EngineError::NotServing("the transaction is over");
 
-/// The change feed's own commits always have room, since the logs are kept until they are made.
 fn lacks_log_room(shard: &Services, request: &Request) -> bool {
-    let is_of_feed = |commit: &tidepool_protocol::Commit| {
-        commit.is_history && commit.writes[0].row.tree == tidepool_base::TreeId::FEED
-    };
-    matches!(request, Request::Commit(it) if !it.writes.is_empty() && !is_of_feed(it) && !shard.log.has_room_for(&it.writes, shard.config.max_log_bytes))
+    let Request::Commit(commit) = request else { return false };
+    let (writes, max_bytes) = (&commit.writes, shard.config.max_log_bytes);
+    writes.first().is_some_and(|first| {
+        match commit.is_history && first.row.tree == tidepool_base::TreeId::FEED {
+            true => !shard.log.has_room_for_feed(writes, max_bytes),
+            false => !shard.log.has_room_for(writes, max_bytes),
+        }
+    })
 }

@@ -3,10 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
-use tidepool_base::{Epoch, Incarnation, Key, TransactionId, TreeId, planted};
+use tidepool_base::{Epoch, Incarnation, TransactionId, planted};
 use tidepool_cache::{Action, Locks, Ticket};
 use tidepool_protocol::{
-    EngineError, LockMode, Premise, Reply, Request, RowKey, TableLock, TableLockMode, WaitPolicy,
+    EngineError, LockMode, Premise, Reply, Request, TableLock, TableLockMode, WaitPolicy,
 };
 
 use crate::coordinator::deadlock::Intention;
@@ -57,7 +57,7 @@ impl Closing {
             return Request::TableLock { table_lock, mode: TableLockMode::Outwait, wait };
         }
         transaction.closed.retain(|&closed| closed != table_lock);
-        transaction.held.remove(&row_of(table_lock));
+        transaction.held.remove(&table_lock.row());
         Request::TableLock { table_lock, mode: TableLockMode::Exclusive, wait }
     }
 }
@@ -195,7 +195,7 @@ impl Transaction {
                 });
             }
             TableLockMode::Exclusive => {
-                let item = Item::new(row_of(table_lock), LockMode::Update, Premise::Any, false);
+                let item = Item::new(table_lock.row(), LockMode::Update, Premise::Any, false);
                 let policy = if wait { WaitPolicy::Wait } else { WaitPolicy::Fail };
                 self.acquire(shard, Purpose::Close { table_lock, wait }, vec![item], policy);
             }
@@ -256,7 +256,7 @@ impl Transaction {
         shard.broadcast(Message::TableLock(open));
         let Some(grant) = closing.grant else { return };
         // Naming the grant keeps this from releasing a later one.
-        let (row, locks) = (row_of(table_lock), Locks::One(grant));
+        let (row, locks) = (table_lock.row(), Locks::One(grant));
         let location = self.held.remove(&row).map(|held| held.location);
         let release = Action::Release { key: row.key, locks };
         shard.cache.submit(self.id, Ticket::NONE, row.tree, location, release);
@@ -264,7 +264,7 @@ impl Transaction {
 
     pub fn reopen_table_lock(&mut self, shard: &mut Services, table_lock: TableLock) {
         self.closed.retain(|&closed| closed != table_lock);
-        let (closer, row, table_lock) = (self.id.number, row_of(table_lock), Some(table_lock));
+        let (closer, row, table_lock) = (self.id.number, table_lock.row(), Some(table_lock));
         let open = TableLockMessage::Open { closer, table_lock, wants_answer: false };
         shard.broadcast(Message::TableLock(open));
         self.start_unlock(shard, [(row, Locks::All)].into_iter());
@@ -378,11 +378,4 @@ impl Transaction {
             }
         }
     }
-}
-
-fn row_of(table_lock: TableLock) -> RowKey {
-    let mut key = Key::new();
-    key.push(table_lock.space);
-    key.extend_from_slice(&table_lock.id.to_be_bytes());
-    RowKey { tree: TreeId::TABLE_LOCKS, key }
 }

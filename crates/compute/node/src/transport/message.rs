@@ -12,7 +12,7 @@ use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
 use crate::coordinator::deadlock::Intention;
 use crate::transactions::drawn_keys::KeyCall;
-use crate::wal::EncodedWrites;
+use crate::wal::{EncodedWrites, TrimMarks};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -313,9 +313,10 @@ pub struct Round {
     pub issued: Timestamp,
     pub watermark: Timestamp,
     pub horizon: Horizon,
-    pub saved_through: Timestamp,
+    pub marks: TrimMarks,
     pub is_hurried: bool,
     pub some_log_is_full: bool,
+    pub some_shelf_is_full: bool,
     pub waivers: WaiverVotes,
 }
 
@@ -324,9 +325,10 @@ pub struct Round {
 pub struct Report {
     pub installed_through: Timestamp,
     pub horizon: Horizon,
-    pub saved_through: Timestamp,
+    pub marks: TrimMarks,
     pub has_long_log: bool,
     pub has_full_log: bool,
+    pub has_full_shelf: bool,
     pub has_pages: bool,
     pub waits: Vec<Wait>,
     /// Transactions that wait for one lock while others are still on their way back. A cycle
@@ -344,9 +346,10 @@ impl Report {
         self.installed_through = self.installed_through.min(other.installed_through);
         self.horizon.through = self.horizon.through.min(other.horizon.through);
         self.horizon.pinned.extend(other.horizon.pinned);
-        self.saved_through = self.saved_through.min(other.saved_through);
+        self.marks = self.marks.least(other.marks);
         self.has_long_log |= other.has_long_log;
         self.has_full_log |= other.has_full_log;
+        self.has_full_shelf |= other.has_full_shelf;
         self.has_pages |= other.has_pages;
         self.waits.extend(other.waits);
         self.giving_back.extend(other.giving_back);

@@ -9,6 +9,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod retention;
+mod shelf;
 mod space;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -20,6 +21,7 @@ use tidepool_base::storage::{LogIndex, StorageCommand};
 use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId};
 use tidepool_protocol::{RowKey, Write};
 
+use self::shelf::{Outline, Shelf, Size};
 use crate::encoding::encode;
 
 /// What a write adds to a log record besides its key and row, at most.
@@ -35,6 +37,8 @@ const BULK_RECORD_BYTES: usize = 32 << 10;
 const SLOWEST_BYTES_PER_MILLISECOND: usize = 4 << 10;
 /// Longer than a change waits for its page to be written.
 const LONGEST_WITHOUT_TRIM: Duration = Duration::from_secs(15);
+/// How many full logs a backup may fall behind. A recovery reads a dead node's shelf too.
+const LOGS_PER_SHELF: usize = 16;
 
 pub fn record_bytes(write: &Write) -> usize {
     let change = match &write.change {
@@ -51,9 +55,8 @@ pub fn is_bulk(writes: &[Write]) -> bool {
 
 #[derive(Clone, Default)]
 pub struct Entry {
-    newest: Timestamp,
+    outline: Outline,
     pub bytes: Bytes,
-    bulk_bytes: usize,
     /// For an entry of this node's own, where each write was locked.
     pub owners: Vec<Incarnation>,
 }
@@ -96,21 +99,22 @@ fn encode_record(at: Timestamp, by: TransactionId, writes: &[Write], bytes: &mut
 pub struct Log {
     batch: Vec<u8>,
     batch_transactions: Vec<Appended>,
+    batch_oldest: Option<Timestamp>,
     batch_newest: Timestamp,
     batch_owners: Vec<Incarnation>,
     batch_bulk_bytes: usize,
-    /// From `trimmed` on.
+    /// Just before `first_in_memory`.
+    shelf: Shelf,
     entries: VecDeque<Entry>,
     /// Copies of this node's records that are durable in the sequencer's log, one to an entry.
     forwarded: VecDeque<Entry>,
     /// Commits with a write that was not installed where it was locked.
     pub strays: BTreeSet<Timestamp>,
-    trimmed: LogIndex,
+    first_in_memory: LogIndex,
     /// When it was last trimmed, or had nothing to trim.
     kept_up_at: Option<Moment>,
-    bytes: usize,
-    /// Of the entries and the batch.
-    bulk_bytes: usize,
+    /// Of `entries`.
+    in_memory: Size,
     /// For each of the last entries that is not durable yet: since when, and whose it is.
     in_flight: VecDeque<(Moment, Vec<Appended>)>,
     pub appended_bytes: u64,
@@ -132,11 +136,10 @@ impl Log {
         encode_record(timestamp, transaction, writes, &mut self.batch);
         if most_bytes > BULK_RECORD_BYTES {
             self.batch_bulk_bytes += self.batch.len() - start;
-            self.bulk_bytes += self.batch.len() - start;
         }
         self.batch_owners.extend(owners);
         self.batch_transactions.push(Appended::Own(transaction.number));
-        self.batch_newest = self.batch_newest.max(timestamp);
+        self.note_in_batch(timestamp);
     }
 
     pub fn add_forwarded(
@@ -150,6 +153,11 @@ impl Log {
         // This node doesn't see them installed, so no one vouches for them in a replay.
         self.batch_owners.extend(std::iter::repeat_n(Incarnation::default(), writes.count));
         self.batch_transactions.push(Appended::Forwarded(transaction, timestamp));
+        self.note_in_batch(timestamp);
+    }
+
+    fn note_in_batch(&mut self, timestamp: Timestamp) {
+        self.batch_oldest = Some(self.batch_oldest.map_or(timestamp, |it| it.min(timestamp)));
         self.batch_newest = self.batch_newest.max(timestamp);
     }
 
@@ -164,7 +172,8 @@ impl Log {
         let mut bytes = Vec::with_capacity(writes.iter().map(record_bytes).sum());
         encode_record(timestamp, transaction, writes, &mut bytes);
         let (bytes, owners) = (bytes.into(), owners.collect());
-        self.forwarded.push_back(Entry { newest: timestamp, bytes, bulk_bytes: 0, owners });
+        let outline = Outline { oldest: timestamp, newest: timestamp, size: Size::default() };
+        self.forwarded.push_back(Entry { outline, bytes, owners });
     }
 
     pub fn forwarded(&self) -> impl ExactSizeIterator<Item = &Entry> {
@@ -199,18 +208,21 @@ impl Log {
         let index = self.end();
         self.batch.clear();
         self.batch.shrink_to(FULL_BATCH_BYTES);
-        self.bytes += entry.len();
         self.appended_bytes += entry.len() as u64;
         let (newest, owners) = (self.batch_newest, std::mem::take(&mut self.batch_owners));
         self.batch_owners.reserve(owners.len().min(256));
         let bulk_bytes = std::mem::take(&mut self.batch_bulk_bytes);
-        self.entries.push_back(Entry { newest, bytes: entry.clone(), bulk_bytes, owners });
+        let size = Size { ordinary_bytes: entry.len() - bulk_bytes, bulk_bytes };
+        let oldest = self.batch_oldest.take().expect("the batch has a record");
+        self.in_memory.add(size);
+        let outline = Outline { oldest, newest, size };
+        self.entries.push_back(Entry { outline, bytes: entry.clone(), owners });
         self.in_flight.push_back((now, std::mem::take(&mut self.batch_transactions)));
         Some(StorageCommand::Append { index, entry })
     }
 
     pub fn end(&self) -> LogIndex {
-        self.trimmed + self.entries.len() as u64
+        self.first_in_memory + self.entries.len() as u64
     }
 
     fn durable_end(&self) -> LogIndex {
@@ -238,12 +250,33 @@ impl Log {
         self.batch.is_empty() && self.in_flight.is_empty()
     }
 
+    /// What counts towards its limits.
+    fn size(&self) -> Size {
+        let bulk_bytes = self.batch_bulk_bytes;
+        let mut size = Size { ordinary_bytes: self.batch.len() - bulk_bytes, bulk_bytes };
+        size.add(self.in_memory);
+        size.add(self.shelf.counted());
+        size
+    }
+
     pub fn size_bytes(&self) -> usize {
-        self.bytes + self.batch.len()
+        self.size().bytes()
     }
 
     pub fn ordinary_bytes(&self) -> usize {
-        self.size_bytes() - self.bulk_bytes
+        self.size().ordinary_bytes
+    }
+
+    pub fn untrimmed_bytes(&self) -> usize {
+        self.size_bytes() + self.shelf.excused_bytes()
+    }
+
+    /// Whether the stores can keep no more for a backup that has fallen behind.
+    pub fn is_shelf_full(&self, max_bytes: usize) -> bool {
+        let lacks_space =
+            self.stores_are_full || self.space.room.is_some_and(|room| room < max_bytes as u64);
+        let most = if lacks_space { max_bytes / 2 } else { LOGS_PER_SHELF * max_bytes };
+        self.shelf.excused_bytes() > most
     }
 
     /// Whether a commit of these writes may start, if ordinary records may take up `max_bytes`.
@@ -251,51 +284,87 @@ impl Log {
         self.has_room(max_bytes) && (self.has_bulk_room(max_bytes) || !is_bulk(writes))
     }
 
+    /// The feed's own commits can't wait for the log to be trimmed, but they can for its entries to be shelved.
+    pub fn has_room_for_feed(&self, writes: &[Write], max_bytes: usize) -> bool {
+        self.in_memory.bulk_bytes <= max_bytes / 2 * 3 || self.stores_are_full || !is_bulk(writes)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.in_memory.bytes()
+    }
+
     pub fn has_room(&self, max_bytes: usize) -> bool {
         self.ordinary_bytes() <= max_bytes
     }
 
     pub fn has_bulk_room(&self, max_bytes: usize) -> bool {
-        self.has_room(max_bytes) && self.bulk_bytes <= max_bytes / 2
+        self.has_room(max_bytes) && self.size().bulk_bytes <= max_bytes / 2
     }
 
     pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
         self.entries.iter()
     }
 
-    /// The entries from index `from` on that have a record above `after`, with their indexes.
-    pub fn entries_after(
-        &self,
-        after: Timestamp,
-        from: LogIndex,
-    ) -> impl Iterator<Item = (LogIndex, &Bytes)> {
-        let all = (self.trimmed..).zip(&self.entries);
-        all.filter(move |(index, it)| *index >= from && it.newest > after)
-            .map(|(index, it)| (index, &it.bytes))
-    }
-
     /// Whether trimming has stopped, whatever the reason.
     pub fn is_stuck(&self, now: Moment) -> bool {
-        !self.entries.is_empty()
-            && self.kept_up_at.is_some_and(|at| now - at > LONGEST_WITHOUT_TRIM)
+        !self.is_empty() && self.kept_up_at.is_some_and(|at| now - at > LONGEST_WITHOUT_TRIM)
     }
 
-    /// Drops the entries whose commits are all in the stored pages.
-    pub fn trim(&mut self, now: Moment, saved_through: Timestamp) -> Option<StorageCommand> {
-        while self.forwarded.pop_front_if(|entry| entry.newest <= saved_through).is_some() {}
-        let before = self.trimmed;
-        while self.trimmed < self.durable_end()
-            && let Some(entry) = self.entries.pop_front_if(|entry| entry.newest <= saved_through)
-        {
-            self.bytes -= entry.bytes.len();
-            self.bulk_bytes -= entry.bulk_bytes;
-            self.trimmed += 1;
+    fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.shelf.entries().is_empty()
+    }
+
+    /// Drops the entries that no one needs, and shelves those that are not to take up memory.
+    pub fn trim(
+        &mut self,
+        now: Moment,
+        marks: TrimMarks,
+        max_bytes: usize,
+    ) -> Option<StorageCommand> {
+        let is_saved = |entry: &mut Entry| entry.outline.newest <= marks.saved_through;
+        while self.forwarded.pop_front_if(is_saved).is_some() {}
+        while self.first_in_memory < self.durable_end() {
+            // One step of the feed's may make any number of commits, and none is trimmed before its end.
+            let is_crowded = self.in_memory.bulk_bytes > max_bytes;
+            let may_go = |entry: &mut Entry| {
+                is_saved(entry) || is_crowded && entry.outline.newest <= marks.in_pages_through
+            };
+            let Some(Entry { outline, .. }) = self.entries.pop_front_if(may_go) else { break };
+            self.in_memory.subtract(outline.size);
+            self.shelf.push(outline);
+            self.first_in_memory += 1;
         }
-        if self.trimmed > before || self.entries.is_empty() || self.kept_up_at.is_none() {
+        let has_moved = self.shelf.excuse_through(marks.saved_through);
+        if has_moved || self.is_empty() || self.kept_up_at.is_none() {
             self.kept_up_at = Some(now);
         }
-        self.strays = self.strays.split_off(&saved_through);
-        (self.trimmed > before).then_some(StorageCommand::Trim { before: self.trimmed })
+        self.strays = self.strays.split_off(&marks.saved_through);
+        let has_dropped = self.shelf.drop_through(marks.archived_through);
+        has_dropped.then(|| StorageCommand::Trim { before: self.first_untrimmed() })
+    }
+
+    fn first_untrimmed(&self) -> LogIndex {
+        self.first_in_memory - self.shelf.entries().len() as u64
+    }
+}
+
+/// How far the logs' commits have come. Each mark is at or below the one before.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TrimMarks {
+    pub in_pages_through: Timestamp,
+    /// The feed has them too, and so has every backup that keeps up.
+    pub saved_through: Timestamp,
+    /// So has every other backup.
+    pub archived_through: Timestamp,
+}
+
+impl TrimMarks {
+    pub fn least(self, other: TrimMarks) -> TrimMarks {
+        TrimMarks {
+            in_pages_through: self.in_pages_through.min(other.in_pages_through),
+            saved_through: self.saved_through.min(other.saved_through),
+            archived_through: self.archived_through.min(other.archived_through),
+        }
     }
 }
 

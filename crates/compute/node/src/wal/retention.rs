@@ -47,7 +47,7 @@ impl Retention {
         if planted!(feed_scribe_holds_only_when_told) && self.floor == Timestamp::ZERO {
             return Timestamp::MAX;
         }
-        let obstructs = round.some_log_is_full && round.saved_through >= self.floor;
+        let obstructs = round.some_log_is_full && round.marks.saved_through >= self.floor;
         self.obstructed_rounds = if obstructs { self.obstructed_rounds + 1 } else { 0 };
         self.floor
     }

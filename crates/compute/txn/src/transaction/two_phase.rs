@@ -54,16 +54,17 @@ pub enum Decision {
 }
 
 impl Transaction {
-    /// Ends the transaction whatever the outcome. Returns false if the name is taken.
+    /// Ends the transaction whatever the outcome. Returns false if the name is taken. The table lock `unpledged` is
+    /// held only until the record is committed.
     ///
     /// No read is validated, so this is not for a SERIALIZABLE transaction that has written.
-    pub async fn prepare(&self, name: &str, label: Label) -> Result<bool> {
-        let outcome = self.commit_record(name, label).await;
+    pub async fn prepare(&self, name: &str, label: Label, unpledged: TableLock) -> Result<bool> {
+        let outcome = self.commit_record(name, label, unpledged).await;
         self.end_phase().await;
         outcome
     }
 
-    async fn commit_record(&self, name: &str, label: Label) -> Result<bool> {
+    async fn commit_record(&self, name: &str, label: Label, unpledged: TableLock) -> Result<bool> {
         self.make_final().await?;
         if self.has_spilled() {
             self.finish_spilling().await?;
@@ -74,9 +75,13 @@ impl Transaction {
             unreachable!("it has asked for its holdings")
         };
         let prepared = TransactionId::of_prepared(self.new_tree()?.0);
+        holdings.closed.retain(|it| *it != unpledged);
+        let turn = unpledged.row();
+        holdings.rows.retain(|(row, _)| *row != turn);
         holdings.rows.push((presence_key(prepared), vec![Hold::Lock(LockMode::Update)]));
         let body = Body { pledge: Pledge { prepared, holdings: *holdings }, writes };
-        let rows = body.record(name.as_bytes(), label, self.state().table_locks.held().collect());
+        let entered = self.state().table_locks.held().filter(|it| *it != unpledged).collect();
+        let rows = body.record(name.as_bytes(), label, entered);
         let insert = |(row, new)| Write { row, change: Change::Put(new), claim: Premise::Absent };
         let writes = rows.into_iter().map(insert).collect();
         self.commit_phase(writes, TwoPhase::Pledge(vec![body.pledge])).await

@@ -47,12 +47,8 @@ impl QuorumClient {
             StorageCommand::Seal { log } => self.seal(now, log),
             StorageCommand::Fence { writer } => _ = self.fenced.insert(writer.0.into()),
             StorageCommand::ReadLog { log, from } => {
-                let end = self.seals.get(&log).and_then(|seal| seal.end);
-                let end = end.expect("a log is sealed before it is read");
-                let context = self.context(now, Lane::Log, self.map().slice_of_log(log));
-                let seat = context.choose(u64::from(self.me.0) + u64::from(log.0));
-                let reading = LogReading::new(&context, seat, log, from, end);
-                self.start(Lane::Log, Lot::of_log(log), Operation::ReadLog(reading));
+                let end = self.sealed_end(log).expect("a log is sealed before it is read");
+                self.read_log(now, log, from..end);
             }
             StorageCommand::DeleteLog { log } => self.delete_logs(&RangeSet::only(log.0.into())),
             StorageCommand::ReadPage { page } => {
@@ -70,6 +66,18 @@ impl QuorumClient {
                 self.broadcast(Lane::Page, Request::DropTree { tree }, None);
             }
         }
+    }
+
+    /// [`StorageCommand::ReadLog`] for entries that are known to be durable, which needs no seal. It needs the map.
+    pub fn read_log(&mut self, now: Moment, log: Incarnation, entries: std::ops::Range<LogIndex>) {
+        let context = self.context(now, Lane::Log, self.map().slice_of_log(log));
+        let seat = context.choose(u64::from(self.me.0) + u64::from(log.0));
+        let reading = LogReading::new(&context, seat, log, entries.start, entries.end);
+        self.start(Lane::Log, Lot::of_log(log), Operation::ReadLog(reading));
+    }
+
+    pub fn sealed_end(&self, log: Incarnation) -> Option<LogIndex> {
+        self.seals.get(&log)?.end
     }
 
     /// [`StorageCommand::DeleteLog`] for any number of logs at once.

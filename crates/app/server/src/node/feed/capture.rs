@@ -167,8 +167,8 @@ impl Cluster for Nodes {
         if through <= after {
             return Ok((after, Vec::new()));
         }
-        let logs = self.in_this_era(Logs::read(&self.operator, &view, after)).await?;
-        Ok((through, logs.merge(through).map_err(SqlError::internal)?))
+        let logs = self.in_this_era(Logs::read(&self.operator, &view, after, through)).await?;
+        Ok((logs.through(), logs.merge().map_err(SqlError::internal)?))
     }
 
     async fn read(&self, keys: &[&RowKey], snapshot: Timestamp) -> Result<Vec<Option<Row>>> {

@@ -112,6 +112,38 @@ fn a_commit_of_many_increments_is_captured_in_little_memory() {
     );
 }
 
+/// The stream's rows go through the log, which is not trimmed before the whole commit is in the stream.
+#[test]
+fn the_log_does_not_keep_the_stream_of_a_commit_of_many_increments_in_memory() {
+    let cluster = start("--nodes 1 --threads 1 --cache-mib 64");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int, seal bytea) WITH (increments = deferred);
+         CREATE PUBLICATION p FOR TABLE accounts WHERE (id = 1);
+         INSERT INTO accounts SELECT n, 0, (SELECT decode(string_agg(md5(n || '.' || m), ''), 'hex') FROM generate_series(1, 240) m)
+         FROM generate_series(1, 2000) n",
+    );
+    rows(client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+    let before = peak_mib(&cluster, "node0");
+    rows(
+        client,
+        "SET tidepool.transaction_memory = '64MB';
+         DO $$ BEGIN FOR round IN 1..100 LOOP FOR n IN 1..2000 LOOP
+            UPDATE accounts SET balance = balance + 1 WHERE id = n;
+         END LOOP; END LOOP; END $$",
+    );
+    // This one is shelved with the stream before the capture has read it.
+    rows(client, "UPDATE accounts SET balance = 0 WHERE id = 1");
+    let updates = "SELECT count(*) FROM
+        pg_logical_slot_get_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
+        WHERE get_byte(data, 0) = ascii('U')";
+    assert_eq!(rows(client, updates), ["101"]);
+    // Less than the stream takes, since these rows can't be compressed.
+    let after = peak_mib(&cluster, "node0");
+    assert!(after < before + 730, "{before} {after}");
+}
+
 #[test]
 fn descriptions_of_tables_take_no_positions() {
     let cluster = start("--nodes 2");

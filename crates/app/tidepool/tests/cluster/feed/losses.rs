@@ -32,8 +32,12 @@ fn published(client: &mut RawClient) -> BTreeMap<char, usize> {
     counts.into_iter().filter(|it| it.1 > 0).collect()
 }
 
+fn line(id: u32) -> String {
+    format!("{id}\t{:0100}\n", 0)
+}
+
 fn send_rows(loader: &mut RawClient, ids: std::ops::Range<u32>) {
-    ids.for_each(|id| _ = loader.message(b'd', format!("{id}\t{:0100}\n", 0).as_bytes()));
+    ids.for_each(|id| _ = loader.message(b'd', line(id).as_bytes()));
     loader.send();
 }
 
@@ -129,21 +133,32 @@ fn a_load_is_sent_from_the_moment_of_its_publication() {
     let cluster = start("--nodes 3");
     let [mut client, mut loader, ..] = clients(&cluster);
     make_slot(&mut client, "pgoutput");
-    // The second has begun to fill private trees by then.
-    for early in [10, 30_000] {
+    // The larger ones have begun to fill private trees by then.
+    for (early, has_workers) in [(0, true), (10, true), (30_000, false), (30_000, true)] {
+        run(
+            &mut loader,
+            if has_workers { "RESET ALL" } else { "SET max_parallel_maintenance_workers = 0" },
+        );
         begin_load(&mut loader, "t");
         send_rows(&mut loader, 0..early);
-        let is_waiting = format!(
-            "SELECT count(*) FROM pg_stat_progress_copy WHERE bytes_processed >= {early} * 100"
-        );
-        eventually("the load is under way", || {
-            early == 10 || value(&mut client, &is_waiting) == "1"
-        });
+        let bytes: usize = (0..early).map(|id| line(id).len()).sum();
+        let is_read =
+            format!("SELECT count(*) FROM pg_stat_progress_copy WHERE bytes_processed = {bytes}");
+        eventually("the load has read them", || value(&mut client, &is_read) == "1");
         run(&mut client, "CREATE PUBLICATION p FOR ALL TABLES");
-        finish_load(&mut loader, early..early + 20_000);
+        let end = early + 20_000;
+        finish_load(&mut loader, early..end);
         run(&mut loader, "COMMIT");
-        let sent = published(&mut client)[&'I'];
-        assert!((20_000..=20_000 + early as usize).contains(&sent), "{sent} after {early}");
+
+        let ids = "SELECT string_agg(convert_from(substr(data, 14, get_byte(data, 12)), 'UTF8'), ',') FROM
+            pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
+            WHERE get_byte(data, 0) = ascii('I')";
+        let ids =
+            Vec::from_iter(value(&mut client, ids).split(',').map(|id| id.parse::<u32>().unwrap()));
+        // Lines that were being gathered for a worker had been read, but not written.
+        let first = if early == 30_000 && has_workers { ids[0].min(early) } else { early };
+        assert!(ids.iter().copied().eq(first..end), "{} from {} after {early}", ids.len(), ids[0]);
+        assert_eq!(published(&mut client), [('I', ids.len())].into());
         run(&mut client, "DROP PUBLICATION p; DROP TABLE t");
     }
 }
