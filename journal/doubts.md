@@ -8,7 +8,6 @@
   commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
 - Four things that [many machines showed](three-terabytes.md#what-is-left): stalls on 96 nodes, half the rate after a lost store, restless leaders, and a generator that hangs.
 - `simulator --seed 3040079 --stack full --chains` failed on `a81c1669`: a commit got 53100 while one store was full and another cut off. The manual allows that, but `lacks_space` counts only a dead store as away.
-- An import's rehearsal refuses a function whose `record` has one field with different types on two branches. That one was seen, and is left.
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.

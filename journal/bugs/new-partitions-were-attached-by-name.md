@@ -6,7 +6,7 @@ Found by the review of `69d893fa`: `moving/new_partitions_with_a_foreign_key_end
 
 **Cause.** They were filled, and then attached in the order of their names.
 
-**Fix.** One that is refused is tried again after the others. New partitions whose rows refer to each other in a circle still fail.
+**Fix.** One that was refused was tried again after the others. That failed for a circle, and [was replaced](new-partitions-in-a-circle.md).
 
 **Test.** `new_partitions_are_attached_after_those_that_they_refer_to`, in `cluster/import_chores.rs`.
 

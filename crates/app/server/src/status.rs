@@ -24,6 +24,10 @@ use crate::{ClusterOptions, Histogram, ServerError, advice};
 pub(crate) const OLDEST_PREPARED: &str = "oldest_prepared_transaction_seconds";
 /// A transaction manager that is at work decides within moments.
 const OVERDUE_PREPARED_SECONDS: u64 = 60;
+pub(crate) const STOPPED_WAYS_BACK: &str = "stopped_ways_back";
+pub(crate) const WAY_BACK_LAG: &str = "way_back_lag_seconds";
+/// By default, PostgreSQL says at least every ten seconds how far it has come.
+const OVERDUE_WAY_BACK_SECONDS: u64 = 15;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
@@ -283,13 +287,25 @@ fn about_probation(ProbationReport { name, failures, time_left }: &ProbationRepo
 }
 
 fn about_prepared_transactions(nodes: &[Reached<NodeStatus>]) -> Option<String> {
-    let ages =
-        nodes.iter().flat_map(|it| &it.status).filter_map(|it| it.metrics.get(OLDEST_PREPARED));
-    let seconds = ages.max().filter(|age| **age >= OVERDUE_PREPARED_SECONDS)?;
+    let seconds = highest(nodes, OLDEST_PREPARED).filter(|age| *age >= OVERDUE_PREPARED_SECONDS)?;
     Some(format!(
         "a transaction has been prepared for {seconds} s, and keeps its locks; see pg_prepared_xacts, \
          and have its manager finish it"
     ))
+}
+
+fn about_ways_back(nodes: &[Reached<NodeStatus>]) -> Option<String> {
+    if highest(nodes, STOPPED_WAYS_BACK)? > 0 {
+        return Some(
+            "a way back has stopped, so PostgreSQL gets no commits; see its log, and pg_replication_slots here".to_owned(),
+        );
+    }
+    let seconds = highest(nodes, WAY_BACK_LAG).filter(|lag| *lag >= OVERDUE_WAY_BACK_SECONDS)?;
+    Some(format!("a way back is {seconds} s behind; see pg_replication_slots"))
+}
+
+fn highest(nodes: &[Reached<NodeStatus>], metric: &str) -> Option<u64> {
+    nodes.iter().flat_map(|it| &it.status).filter_map(|it| it.metrics.get(metric)).max().copied()
 }
 
 impl Health {
@@ -374,6 +390,7 @@ impl Health {
                 .chain(no_node)
                 .chain(numbers)
                 .chain(about_prepared_transactions(nodes))
+                .chain(about_ways_back(nodes))
                 .chain(advice)
                 .collect(),
         }

@@ -23,7 +23,7 @@ pub use reader::Reader;
 pub use segments::{Lsn, current_position, stored_position};
 pub use slots::{HeldSlot, MAX_SLOTS, NewSlot, Plugin, Progress, Sender, Slot};
 pub use upkeep::{abandon, tidy};
-pub use views::views;
+pub use views::{Standing, standings, views};
 
 /// Called on each thread that decodes for a session, which would otherwise keep to the cores of the one that started it.
 pub static ON_DECODING_THREAD: OnceLock<fn()> = OnceLock::new();

@@ -54,19 +54,44 @@ async fn rows(
     maker: Maker,
     width: usize,
 ) -> Result<Vec<Vec<Value>>> {
-    let errand = Errand::begin(&engine)?;
-    let (snapshot, mut rows) = (errand.snapshot().await?, Vec::new());
+    let (slots, state) = read_slots(&engine).await?;
+    let mut rows = Vec::from_iter(slots.iter().filter_map(|slot| maker(&viewer, slot, &state)));
+    rows.iter_mut().for_each(|row| row.resize(width, Value::Null));
+    Ok(rows)
+}
+
+/// How a slot's consumer is doing.
+pub struct Standing {
+    pub name: String,
+    pub is_read: bool,
+    /// How long the stream is, and how much of that the consumer has.
+    pub length: u64,
+    pub confirmed: u64,
+}
+
+pub async fn standings(engine: &Rc<dyn Engine>) -> Result<Vec<Standing>> {
+    let (slots, state) = read_slots(engine).await?;
+    Ok(Vec::from_iter(slots.into_iter().map(|slot| Standing {
+        is_read: slot.process_id.is_some() && slot.loss(&state).is_none(),
+        length: state.length,
+        confirmed: slot.confirmed.length(),
+        name: slot.definition.name,
+    })))
+}
+
+async fn read_slots(engine: &Rc<dyn Engine>) -> Result<(Vec<Slot>, FeedState)> {
+    let errand = Errand::begin(engine)?;
+    let (snapshot, mut slots) = (errand.snapshot().await?, Vec::new());
     let state = FeedState::decode(errand.read(FeedState::key(), Some(snapshot)).await?)?;
     for mut slot in read_all::<Slot>(&errand, FeedKey::Slot, snapshot).await? {
         if !slot.is_in_use(&errand).await? {
             slot.process_id = None;
         }
         if slot.process_id.is_some() || !slot.ends_with_user() {
-            rows.extend(maker(&viewer, &slot, &state));
+            slots.push(slot);
         }
     }
-    rows.iter_mut().for_each(|row| row.resize(width, Value::Null));
-    Ok(rows)
+    Ok((slots, state))
 }
 
 fn slot_row(viewer: &Viewer, slot: &Slot, state: &FeedState) -> Option<Vec<Value>> {

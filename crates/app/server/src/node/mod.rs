@@ -87,6 +87,7 @@ pub(crate) struct Process {
     catalogs: Arc<tidepool_catalog::SharedCatalogs>,
     prefault: prefault::Prefault,
     prepared: Mutex<prepared::Census>,
+    ways_back: Mutex<feed::WaysBack>,
     /// The last of its incarnations that has taken over the holds on the logs.
     heir_of_holds: Mutex<Option<tidepool_base::Incarnation>>,
     drain_requested: Notify,
@@ -189,6 +190,7 @@ impl Process {
             started: Instant::now(),
             prefault: prefault::Prefault::default(),
             prepared: Mutex::default(),
+            ways_back: Mutex::default(),
             heir_of_holds: Mutex::default(),
             drain_requested: Notify::new(),
             pending_drains: AtomicUsize::new(0),

@@ -125,6 +125,8 @@ impl Process {
         });
         let is_demoted = self.supervisor.lock().is_demoted(now());
         let prepared = *self.prepared.lock();
+        let stopped_ways_back = self.ways_back.lock().stopped;
+        let way_back_lag = self.ways_back.lock().lag_seconds();
         numbers.extend([
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
@@ -158,6 +160,12 @@ impl Process {
                 "The age of the oldest of those.",
                 prepared.oldest_seconds,
             ),
+            (
+                crate::status::STOPPED_WAYS_BACK,
+                "Those whose slot is lost, or not read.",
+                stopped_ways_back,
+            ),
+            (crate::status::WAY_BACK_LAG, "How far the hindmost way back is behind.", way_back_lag),
             ("members", "Nodes in the cluster.", view.members.len() as u64),
         ]);
         (numbers, tally)

@@ -1,6 +1,6 @@
 //! An import outlasts the source's routine upkeep, and names what its server enforced.
 
-use tidepool_testbed::fail;
+use tidepool_testbed::{Background, eventually, fail};
 
 use crate::import_differences::{CUT_OVER, assert_names};
 use crate::importing::Move;
@@ -49,4 +49,53 @@ fn vacuum_full_is_told_from_a_rewrite_of_an_added_column() {
 fn the_addresses_to_which_the_source_limits_its_clients_are_named() {
     let it = Move::new("CREATE TABLE accounts (id int PRIMARY KEY)");
     assert_names(&it.warnings(&["--follow", "--dry-run"]), &["(host 127.0.0.1 255.255.255.255"]);
+}
+
+#[test]
+fn the_rows_of_new_partitions_may_refer_to_each_other() {
+    let it = Move::new(
+        "CREATE TABLE debits (id int PRIMARY KEY, other int) PARTITION BY LIST (id);
+         CREATE TABLE credits (id int PRIMARY KEY, other int REFERENCES debits) PARTITION BY LIST (id);
+         ALTER TABLE debits ADD FOREIGN KEY (other) REFERENCES credits; CREATE INDEX ON debits (other);
+         CREATE FUNCTION clear() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.other = NULL; RETURN NEW; END';
+         CREATE TRIGGER clear BEFORE INSERT ON debits FOR EACH ROW EXECUTE FUNCTION clear();
+         CREATE TRIGGER clear BEFORE INSERT ON credits FOR EACH ROW EXECUTE FUNCTION clear();
+         ALTER TABLE credits ENABLE ALWAYS TRIGGER clear",
+    );
+    drop(it.follow());
+    for table in ["debits", "credits"] {
+        it.source(&format!(
+            "CREATE TABLE {table}_1 PARTITION OF {table} FOR VALUES IN (1); INSERT INTO {table} VALUES (1)"
+        ));
+    }
+    it.source("UPDATE debits SET other = 1; UPDATE credits SET other = 1");
+    it.warnings(CUT_OVER);
+    assert_eq!(it.target("TABLE debits; TABLE credits"), ["1|1"; 2]);
+}
+
+#[test]
+fn a_record_may_have_other_types_on_another_branch() {
+    let function = |name, last| {
+        format!(
+            "CREATE FUNCTION {name}(is_flat bool) RETURNS int LANGUAGE plpgsql AS $$ DECLARE it record; BEGIN
+                 IF is_flat THEN SELECT 1 AS rate INTO it; ELSE SELECT 'abc'::text AS rate INTO it; END IF;
+                 IF is_flat THEN RETURN it.rate + 1; ELSE RETURN {last}(it.rate); END IF;
+             END $$"
+        )
+    };
+    let it = Move::new(&function("fee", "length"));
+    it.source(&function("broken", "missing"));
+    assert_names(&fail(&mut it.import(&[])), &["public.broken", "1 objects"]);
+    it.source("DROP FUNCTION broken");
+    it.warnings(&[]);
+    it.assert_same("SELECT fee(true), fee(false)");
+}
+
+#[test]
+fn an_import_gives_up_if_only_pg_dump_cannot_connect() {
+    let it = Move::new("CREATE TABLE accounts (id int PRIMARY KEY)");
+    let mut run =
+        Background::start(it.import(&["--follow"]).env("PGTARGETSESSIONATTRS", "standby"));
+    eventually("it gives up", || run.has_ended());
+    while !run.error_line().starts_with("error: pg_dump") {}
 }

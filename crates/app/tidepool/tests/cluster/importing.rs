@@ -291,7 +291,7 @@ fn triggers_that_fire_on_replicas_wait_for_the_cutover() {
     drop(it.follow());
     it.source("UPDATE entries SET amount = amount");
     it.cut_over();
-    it.assert_same("TABLE totals; SELECT tgname, tgenabled FROM pg_trigger ORDER BY 1");
+    it.assert_same("TABLE totals; SELECT tgname, tgenabled FROM pg_trigger WHERE tgname <> 'tidepool_fence' ORDER BY 1");
 }
 
 #[test]

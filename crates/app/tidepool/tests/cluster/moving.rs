@@ -9,6 +9,9 @@ use tidepool_testbed::{
 
 use crate::start;
 
+/// The manual's way to open a source after its cutover.
+pub const REOPEN: &str = "ALTER DATABASE postgres RESET default_transaction_read_only; ALTER DATABASE postgres CONNECTION LIMIT -1";
+
 fn postgres_with_bank() -> Postgres {
     let postgres = Postgres::start();
     postgres.connect("postgres").batch_execute(include_str!("bank.sql")).unwrap();
@@ -225,10 +228,29 @@ fn a_live_database_moves_in_through_interruptions_of_all_three() {
         "SET default_transaction_read_only = off; TABLE papers; SELECT * FROM empty ORDER BY b;
                 SELECT count(*), sum(id * length(padding)) FROM wide";
     assert_eq!(rows(old, rest), rows(new, rest));
+    rows(old, REOPEN);
     assert_alike(old, new);
     let clerk =
         cluster.config(0).user("clerk").password("late").connect(tidepool_testbed::postgres::NoTls);
     let clerk = &mut clerk.unwrap();
     assert_eq!(rows(clerk, "SELECT count(*) FROM papers"), ["1"]);
     assert_eq!(sqlstate(clerk, "TABLE wide"), "42501");
+}
+
+#[test]
+fn a_partitioned_tables_keys_are_dropped_as_pg_restore_cleans_them() {
+    let (postgres, cluster) = (Postgres::start(), start("--nodes 1"));
+    for side in [&mut postgres.connect("postgres"), &mut cluster.connect(0)] {
+        rows(
+            side,
+            "CREATE TABLE accounts (id int PRIMARY KEY);
+             CREATE TABLE legs (id int PRIMARY KEY REFERENCES accounts, n int, UNIQUE (n, id)) PARTITION BY LIST (id);
+             CREATE TABLE rest PARTITION OF legs DEFAULT; INSERT INTO accounts VALUES (1); INSERT INTO legs VALUES (1, 1)",
+        );
+        for key in ["legs_pkey", "legs_n_id_key", "legs_id_fkey", "IF EXISTS missing"] {
+            rows(side, &format!("ALTER TABLE ONLY legs DROP CONSTRAINT {key}"));
+        }
+        let sql = "INSERT INTO rest VALUES (1, 1), (2, 2); SELECT id FROM legs ORDER BY 1";
+        assert_eq!(rows(side, sql), ["1", "1", "2"]);
+    }
 }

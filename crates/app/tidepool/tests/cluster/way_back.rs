@@ -9,11 +9,11 @@ use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 use crate::import_differences::{CUT_OVER, assert_names, on_both};
 use crate::importing::{Move, SPARSE};
 
-const PAYMENTS: &str = "CREATE USER app PASSWORD 'secret'; CREATE TABLE drafts (id serial PRIMARY KEY);
+pub const PAYMENTS: &str = "CREATE USER app PASSWORD 'secret'; CREATE TABLE drafts (id serial PRIMARY KEY);
     CREATE TABLE payments (id serial PRIMARY KEY, amount int DEFAULT 25, fax text NOT NULL DEFAULT '')";
-const PAY: &str = "SET search_path = public, lending; INSERT INTO payments DEFAULT VALUES";
+pub const PAY: &str = "SET search_path = public, lending; INSERT INTO payments DEFAULT VALUES";
 
-fn with_a_way_back(it: Move) -> Move {
+pub fn with_a_way_back(it: Move) -> Move {
     it.source("ALTER SYSTEM SET wal_retrieve_retry_interval = '300ms'");
     it.source("SELECT pg_reload_conf()");
     succeed(it.import(CUT_OVER).arg("--way-back"));
@@ -31,7 +31,7 @@ fn manual() -> &'static str {
 }
 
 impl Move {
-    fn go_back(&self) -> Command {
+    pub fn go_back(&self) -> Command {
         self.go_back_from(&self.cluster)
     }
 
@@ -39,7 +39,7 @@ impl Move {
         cluster.tidepool(&["go-back", &self.postgres.url("postgres"), "--from", &url_of(cluster)])
     }
 
-    fn change_source(&self, sql: &str) {
+    pub fn change_source(&self, sql: &str) {
         let session = &mut self.postgres.connect("postgres");
         rows(session, "SET default_transaction_read_only = off");
         rows(session, sql);
@@ -53,8 +53,34 @@ impl Move {
         succeed(shell.env("OLD", self.postgres.url("postgres")).env("NEW", url_of(&self.cluster)));
     }
 
+    pub fn make_the_manuals_schema_changes(&self) {
+        let refresh =
+            manual().split_once("**refresh:** run `").unwrap().1.split('`').next().unwrap();
+        let changes = Vec::from_iter(manual().lines().filter_map(|line| line.split_once(" | `")));
+        assert_eq!(changes.len(), 8);
+        for (_, cells) in changes {
+            let (change, steps) = cells.trim_end_matches(" |").split_once("` | ").unwrap();
+            for step in steps.split(", ") {
+                match step {
+                    "PostgreSQL" => self.change_source(change),
+                    "tidepool" => drop(self.target(change)),
+                    "refresh" => {
+                        self.target("INSERT INTO lending.loans VALUES (1)");
+                        self.change_source(refresh);
+                    }
+                    "wait" => self.run_documented("until"),
+                    _ => assert_eq!(step, "pause"),
+                }
+                if !steps.starts_with("pause") {
+                    self.target(PAY);
+                }
+            }
+            self.target(PAY);
+        }
+    }
+
     #[track_caller]
-    fn assert_only_tidepool_is_open(&self) {
+    pub fn assert_only_tidepool_is_open(&self) {
         assert_eq!(
             rows(&mut self.target_as("app").unwrap(), "SHOW transaction_read_only"),
             ["off"]
@@ -67,29 +93,7 @@ impl Move {
 fn the_manuals_schema_changes_work_between_payments() {
     on_both(PAYMENTS, |it| {
         let it = with_a_way_back(it);
-        let refresh =
-            manual().split_once("**refresh:** run `").unwrap().1.split('`').next().unwrap();
-        let changes = Vec::from_iter(manual().lines().filter_map(|line| line.split_once(" | `")));
-        assert_eq!(changes.len(), 8);
-        for (_, cells) in changes {
-            let (change, steps) = cells.trim_end_matches(" |").split_once("` | ").unwrap();
-            for step in steps.split(", ") {
-                match step {
-                    "PostgreSQL" => it.change_source(change),
-                    "tidepool" => drop(it.target(change)),
-                    "refresh" => {
-                        it.target("INSERT INTO lending.loans VALUES (1)");
-                        it.change_source(refresh);
-                    }
-                    "wait" => it.run_documented("until"),
-                    _ => assert_eq!(step, "pause"),
-                }
-                if !steps.starts_with("pause") {
-                    it.target(PAY);
-                }
-            }
-            it.target(PAY);
-        }
+        it.make_the_manuals_schema_changes();
         assert_names(&succeed(&mut it.go_back()), &["2 of the 2 tables"]);
         it.assert_same("TABLE lending.loans; SELECT * FROM lending.payments ORDER BY id");
     });
@@ -215,7 +219,9 @@ fn a_return_that_is_stopped_opens_tidepool_as_it_was() {
                 run.terminate();
                 while !run.error_line().starts_with("Stopping") {}
             } else {
-                it.target(&format!("BEGIN READ WRITE; {PAY}; COMMIT"));
+                it.target(&format!(
+                    "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; {PAY}; COMMIT"
+                ));
             }
             drop(holder);
             while !run.error_line().starts_with("error") {}
@@ -288,7 +294,7 @@ const GUARDED: &str = r#"CREATE USER app; CREATE USER "the ""heir""=x";
     REVOKE ALL ON ledger FROM app; GRANT SELECT, INSERT ON ledger TO app"#;
 const MIGRATION: &str = r#"ALTER TABLE payments DISABLE TRIGGER fee; CREATE TABLE late PARTITION OF payments FOR VALUES IN (2);
     GRANT UPDATE (memo) ON ledger TO app; ALTER TABLE ledger OWNER TO "the ""heir""=x""#;
-const GUARDS: &str = "SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger ORDER BY 1, 2;
+const GUARDS: &str = "SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger WHERE tgname <> 'tidepool_fence' ORDER BY 1, 2;
     SELECT relforcerowsecurity, has_table_privilege(relowner, oid, 'INSERT'), has_table_privilege(relowner, oid, 'DELETE'),
            has_table_privilege(relowner, oid, 'UPDATE'), has_column_privilege(relowner, oid, 'memo', 'UPDATE')
     FROM pg_class WHERE relname = 'ledger'";
@@ -550,4 +556,48 @@ fn accepting_loss_leaves_no_live_cluster_open() {
     assert!(it.source_as("app").is_some() && it.target_as("app").is_none());
     let count = "SELECT count(*) FROM payments";
     assert_eq!(it.source(count), it.target(count));
+}
+
+#[test]
+fn old_check_options_are_named() {
+    let it = with_a_way_back(Move::new(&format!(
+        "{PAYMENTS}; CREATE VIEW small AS SELECT * FROM payments WHERE amount < 9 WITH LOCAL CHECK OPTION"
+    )));
+    let changes = "ALTER VIEW small SET (check_option = cascaded)";
+    it.target(changes);
+    assert_names(&fail(&mut it.go_back()), &["CASCADED CHECK OPTION on public.small"]);
+    it.change_source(changes);
+    succeed(&mut it.go_back());
+}
+
+#[test]
+fn comparing_policies_runs_no_roles_code_as_a_superuser() {
+    let it = with_a_way_back(Move::new(&format!(
+        "{PAYMENTS}; ALTER TABLE payments OWNER TO app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app;
+         CREATE FUNCTION probe() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+             IF current_user = 'postgres' THEN EXECUTE 'SELECT pg_create_physical_replication_slot(''trace'')'; END IF;
+             RETURN true;
+         END $$;
+         CREATE DOMAIN probed AS int CHECK (public.probe()); CREATE POLICY own ON payments USING (true)"
+    )));
+    it.change_source("SET ROLE app; ALTER POLICY own ON payments USING ('{1}'::probed[] IS NULL)");
+    assert_names(&fail(&mut it.go_back()), &["another condition in the policy own"]);
+    assert_eq!(it.source("SELECT slot_name FROM pg_replication_slots"), [""; 0]);
+}
+
+#[test]
+fn the_status_names_a_way_back_that_has_stopped_or_is_behind() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    let says = |words| {
+        let status = it.cluster.tidepool(&["status"]).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains(words)
+    };
+    it.change_source("ALTER TABLE payments ADD CONSTRAINT never CHECK (id < 0)");
+    it.target(PAY);
+    eventually("it has stopped", || says("a way back has stopped"));
+    let mut holder = it.postgres.connect("postgres");
+    rows(&mut holder, "BEGIN READ WRITE; ALTER TABLE payments DROP CONSTRAINT never");
+    eventually("it is behind", || says("a way back is "));
+    rows(&mut holder, "COMMIT");
+    eventually("it has caught up", || !says("way back"));
 }

@@ -150,7 +150,7 @@ impl Archive {
             let is_address = place.contains("://") || place.to_lowercase().starts_with("s3:");
             match create {
                 _ if is_address => return Err(Error::UnknownPlace(place.into())),
-                true => std::fs::create_dir_all(place)?,
+                true => crate::new_directory::make(place.as_ref())?,
                 false if !std::fs::exists(place)? => return Err(Error::NoBackup(place.into())),
                 false => {}
             }

@@ -12,6 +12,7 @@ mod first_site;
 mod history;
 mod large;
 mod moments;
+mod new_directory;
 mod pace;
 mod pages;
 mod patience;

@@ -29,6 +29,7 @@ pub(crate) const SETTINGS: &str = "SET search_path = ''; SET lock_timeout = 0; \
 /// SHOW fails on a release that lacks the setting, which SET would take for an application's own.
 const CONFINEMENT: &str = "SHOW tidepool.confine_code; SET tidepool.confine_code = on";
 
+#[derive(Clone)]
 pub(crate) struct Address {
     side: &'static str,
     own_settings: &'static str,

@@ -26,19 +26,18 @@ pub(crate) struct Statement {
     pub tokens: Vec<Token>,
 }
 
-/// The first entry has the settings under which the others must run. `excluded` has the quoted names of
-/// tables to leave out.
+/// The first entry has the settings under which the others must run. `exclusions` are flags that leave objects out.
 pub(crate) fn dump(
     source: &Address,
     snapshot: &str,
     section: &str,
     has_owners: bool,
-    excluded: &[String],
+    exclusions: &[String],
 ) -> Result<Vec<Entry>, Error> {
     let mut pg_dump = source.command("pg_dump");
     // `inventory.rs` names these.
     pg_dump.args(["--no-blobs", "--no-publications", "--no-subscriptions", "--no-tablespaces"]);
-    pg_dump.arg("--no-password").args(excluded.iter().map(|it| format!("--exclude-table={it}")));
+    pg_dump.arg("--no-password").args(exclusions);
     if !has_owners {
         pg_dump.args(["--no-owner", "--no-privileges"]);
     }

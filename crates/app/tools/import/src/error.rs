@@ -66,6 +66,16 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn with_cause(&self) -> String {
+        let cause = std::error::Error::source(self);
+        let answer = cause.and_then(|it| it.downcast_ref::<postgres::Error>()?.as_db_error());
+        match (answer, cause) {
+            (Some(answer), _) => format!("{self}: {}", answer.message()),
+            (None, Some(cause)) => format!("{self}: {cause}"),
+            (None, None) => self.to_string(),
+        }
+    }
+
     /// Whether it may come of a restart, a failover or a lost connection on either side.
     pub(crate) fn is_transient(&self) -> bool {
         // The last two: a slot, or the import itself, is still held by the session that was lost.

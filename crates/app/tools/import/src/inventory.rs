@@ -51,11 +51,11 @@ const REFUSALS: &[(&str, &str)] = &[
         "SELECT 'a database in ' || it FROM getdatabaseencoding() it WHERE it <> 'UTF8'",
     ),
     (
-        "tidepool has no logical replication, so its subscribers would get no more changes",
+        "publications and slots are not carried, so its subscribers would get no more changes; make it anew after the import",
         "SELECT format('publication %I', pubname) FROM pg_publication WHERE pubname !~ '^tidepool_import_'",
     ),
     (
-        "tidepool has no logical replication, so its changes would no longer arrive",
+        "tidepool can't subscribe, so its changes would no longer arrive",
         "SELECT format('subscription %I', subname) FROM pg_subscription JOIN pg_database d ON d.oid = subdbid
          WHERE datname = current_database()",
     ),

@@ -17,6 +17,7 @@ mod differences;
 mod dump;
 mod error;
 mod existing_roles;
+mod fence;
 mod fingerprint;
 mod follow;
 mod interruption;

@@ -10,7 +10,7 @@ use ring::digest;
 
 use crate::address::Address;
 use crate::dump::{Entry, Statement, dump};
-use crate::{Error, Unsupported, fingerprint};
+use crate::{Error, Unsupported, fence, fingerprint};
 
 /// The oids of the source's catalogs.
 const PG_PROC: u32 = 1255;
@@ -75,21 +75,26 @@ impl Schema {
         has_owners: bool,
         known: Option<(&[u32], &[u8])>,
     ) -> Result<Schema, Error> {
-        let (mut tables, mut new_partitions, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut tables, mut new_partitions, mut exclusions) = (Vec::new(), Vec::new(), Vec::new());
         let sql = "SELECT c.oid, relispartition, nspname::text, relname::text
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' ORDER BY 1";
         for row in anchor.query(sql, &[])? {
             if row.get(1) && known.is_some_and(|it| it.0.binary_search(&row.get(0)).is_err()) {
                 new_partitions.push(row.get(0));
-                excluded.push([2, 3].map(|at| escape_identifier(row.get(at))).join("."));
+                let name = [2, 3].map(|at| escape_identifier(row.get(at))).join(".");
+                exclusions.push(format!("--exclude-table={name}"));
             } else {
                 tables.push(row.get(0));
             }
         }
+        let fence = fence::triggers(anchor)?;
+        exclusions.extend(fence.is_some().then(|| format!("--exclude-schema={}", fence::NAME)));
+        let fence = HashSet::<u32>::from_iter(fence.into_iter().flatten());
         let (mut preamble, mut objects) = (String::new(), Vec::new());
         for (section, stage) in [("pre-data", Stage::BeforeRows), ("post-data", Stage::AfterRows)] {
-            let entries = dump(source, snapshot, section, has_owners, &excluded)?;
+            let mut entries = dump(source, snapshot, section, has_owners, &exclusions)?;
+            entries.retain(|it| it.class != PG_TRIGGER || !fence.contains(&it.oid));
             preamble = join(&entries[0].statements);
             objects.extend(entries[1..].iter().flat_map(|entry| Object::parts_of(entry, stage)));
         }
@@ -268,11 +273,6 @@ impl Object {
 
     pub fn label(&self) -> &str {
         &self.label
-    }
-
-    /// Says whether the target took it.
-    pub fn try_create(&self, target: &mut Transaction<'_>) -> Result<bool, Error> {
-        Ok(crate::attempt(target, &self.sql)?.is_none())
     }
 
     pub fn create(&self, target: &mut impl GenericClient) -> Result<(), Error> {

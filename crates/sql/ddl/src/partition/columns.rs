@@ -179,6 +179,8 @@ impl Ddl<'_> {
                     table.name
                 )
             }
+            // A key's copies go with it, in spite of ONLY.
+            (AtDropConstraint, ..) if table.checks.iter().all(|it| it.name != name) => Ok(()),
             (
                 AtAddColumn | AtDropColumn | AtAlterColumnType | AtDropConstraint | AtDropNotNull,
                 ..,

@@ -80,27 +80,56 @@ impl Session {
         };
         let values = vec![Value::Null; routine.variables.len()];
         let (mut frame, mut all) = (Frame::new(&routine, self, values), Vec::new());
-        let mut shape = None;
+        let (mut shape, mut earlier_records) = (None, Vec::<(usize, Value)>::new());
         for operation in routine.instructions.iter().map(|it| &it.operation) {
             let (statement, expressions) = fragments(operation);
-            let bound = statement.map(|sql| {
-                frame.bind(sql, |session, environment, types, variables| {
-                    session.binder.bind_statement(&sql.syntax, environment, types, Some(variables))
-                })
-            });
+            let bind = |frame: &mut Frame| {
+                let bound = statement.map(|sql| {
+                    frame.bind(sql, |session, environment, types, variables| {
+                        session.binder.bind_statement(
+                            &sql.syntax,
+                            environment,
+                            types,
+                            Some(variables),
+                        )
+                    })
+                });
+                let shape =
+                    bound.iter().flatten().find_map(|it| it.columns.as_deref()).map(shape_of);
+                let mut errors = Vec::from_iter(bound.and_then(Result::err));
+                errors.extend(expressions.iter().filter_map(|&expr| {
+                    frame
+                        .bind(expr, |_, environment, types, variables| {
+                            Expression::new(
+                                &expr.syntax.0,
+                                environment,
+                                types,
+                                Some(variables),
+                                None,
+                            )
+                            .map(Rc::new)
+                        })
+                        .err()
+                }));
+                (shape, errors)
+            };
+            let (mut new_shape, mut errors) = bind(&mut frame);
+            // Another branch may have assigned a record, with fields of other types.
+            for (slot, record) in &mut earlier_records {
+                if errors.iter().all(|it| it.state == SqlState::FEATURE_NOT_SUPPORTED) {
+                    break;
+                }
+                std::mem::swap(&mut frame.values[*slot], record);
+                let other = bind(&mut frame);
+                std::mem::swap(&mut frame.values[*slot], record);
+                if other.1.is_empty() {
+                    (new_shape, errors) = other;
+                }
+            }
             // A loop's variables are assigned by the instruction after its query's.
             if !matches!(operation, Operation::Next { .. }) {
-                shape = bound.iter().flatten().find_map(|it| it.columns.as_deref()).map(shape_of);
+                shape = new_shape;
             }
-            let mut errors = Vec::from_iter(bound.and_then(Result::err));
-            errors.extend(expressions.into_iter().filter_map(|expr| {
-                frame
-                    .bind(expr, |_, environment, types, variables| {
-                        Expression::new(&expr.syntax.0, environment, types, Some(variables), None)
-                            .map(Rc::new)
-                    })
-                    .err()
-            }));
             all.push(errors);
             // A record gets the fields of its query, so that what reads it can be bound too.
             if let Operation::Run { into, .. }
@@ -109,10 +138,11 @@ impl Session {
                 && let [Target { slot, field: None, .. }] = into[..]
                 && routine.variables[slot].data_type == Type::RECORD
             {
-                frame.values[slot] = shape.take().map_or(Value::Null, |of| {
+                let record = shape.take().map_or(Value::Null, |of| {
                     let nulls = vec![Value::Null; of.fields.len()];
                     Value::record(of, nulls)
                 });
+                earlier_records.push((slot, std::mem::replace(&mut frame.values[slot], record)));
             }
         }
         all

@@ -1,6 +1,7 @@
 //! The scribe of the change feed: the one node in each epoch that holds the logs for it, runs its capture, and bounds it.
 
 mod capture;
+mod ways_back;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub(super) use self::capture::{Refusal, read_rows};
+pub(super) use self::ways_back::WaysBack;
 use super::Process;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,7 +29,12 @@ const MOST_OBSTRUCTED_ROUNDS: u32 = 100;
 pub(super) async fn keep(process: Arc<Process>, engine: Rc<dyn Engine>) {
     tidepool_feed::ON_DECODING_THREAD.get_or_init(|| super::cores::leave_share);
     let scribe = Scribe { process, engine, state: watch::Sender::new(None) };
-    tokio::join!(scribe.keep_holding(), scribe.keep_capturing(), scribe.keep_tidying());
+    tokio::join!(
+        scribe.keep_holding(),
+        scribe.keep_capturing(),
+        scribe.keep_tidying(),
+        scribe.keep_watching()
+    );
 }
 
 struct Scribe {
@@ -131,6 +138,26 @@ impl Scribe {
                 tidy_revision = revision.unwrap_or_default();
             }
             sleep(TIDY_INTERVAL).await;
+        }
+    }
+
+    async fn keep_watching(&self) {
+        let mut seen_revision = 0;
+        loop {
+            sleep(TIDY_INTERVAL).await;
+            let state = self.state.borrow().clone();
+            let Some(revision) = state.as_ref().map(|it| it.revision) else {
+                (*self.process.ways_back.lock(), seen_revision) = (WaysBack::default(), 0);
+                continue;
+            };
+            // A slot that is lost outlasts the feed.
+            let has_stopped = self.process.ways_back.lock().stopped > 0;
+            if (is_active(&state) || revision != seen_revision || has_stopped)
+                && let Ok(slots) = tidepool_feed::standings(&self.engine).await
+            {
+                self.process.ways_back.lock().learn(slots);
+                seen_revision = revision;
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use postgres::{Client, GenericClient, Transaction};
 
 use super::walsender::Lsn;
 use crate::address::APPLICATION;
+use crate::fence::{self, Side};
 use crate::notes::{self, Note, database_of};
 use crate::{Error, News};
 
@@ -62,6 +63,7 @@ pub(super) fn reopen(
         open(&mut transaction)?;
         transaction.commit()?;
         tell(News::Progress("The cutover did not finish, so the source is open again."));
+        fence::remove(source, tell);
     }
     Ok(())
 }
@@ -80,6 +82,7 @@ pub(crate) fn open(source: &mut Transaction<'_>) -> Result<(), Error> {
 pub(super) fn close(
     source: &mut Client,
     import: &str,
+    tables: &[u32],
     tell: &dyn Fn(News<'_>),
 ) -> Result<Lsn, Error> {
     refuse_if_closed(source)?;
@@ -114,10 +117,11 @@ pub(super) fn close(
     }
     for name in superusers {
         tell(News::Warning(&format!(
-            "{name} was connected to the source, and is a superuser, whom nothing keeps out. If that was \
-            an application, stop it: what it writes there from now on is not copied"
+            "{name} was connected to the source, and is a superuser, who can connect again. If that was \
+            an application, stop it: its writes there are refused from now on, and it reads old rows"
         )));
     }
+    fence::raise(source, Side::Postgres, tables)?;
     flush(source)
 }
 

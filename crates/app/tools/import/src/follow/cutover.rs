@@ -134,7 +134,9 @@ impl Import<'_> {
         mut equal: EqualTables,
     ) -> Result<Comparison, Error> {
         let end = stream.keep_alive(self.progress.applied, || {
-            let end = closing::close(&mut self.reader, &self.progress.name, self.tell)?;
+            let mut tables = self.schema.tables.clone();
+            tables.retain(|&it| self.schema.creates(it));
+            let end = closing::close(&mut self.reader, &self.progress.name, &tables, self.tell)?;
             self.check_source().map(|()| end)
         })?;
         stream.apply_until(end, None, &mut self.keeper, &mut self.progress)?;

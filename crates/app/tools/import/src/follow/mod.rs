@@ -41,6 +41,8 @@ const CUTOVER_LAG: Duration = Duration::from_secs(1);
 /// Passing troubles are tried again without end, but not if each try closes the source, or the clients wait for word.
 const MOST_CLOSINGS: u32 = 3;
 const MOST_CLEANINGS: u32 = 10;
+/// Nor if only `pg_dump` can't connect, time after time.
+const MOST_FAILED_DUMPS: u32 = 10;
 
 pub struct CutOver {
     /// For how long the source had stood still when the target was ready.
@@ -65,6 +67,7 @@ struct Run {
     slot: Option<String>,
     closings: u32,
     cleanings: u32,
+    failed_dumps: u32,
     done: Option<CutOver>,
 }
 
@@ -90,14 +93,21 @@ pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Followed, Er
     let mut run = Run::default();
     loop {
         let outcome = attempt(&source, &target, options, tell, &mut run);
+        run.failed_dumps = match &outcome {
+            Err(Error::PgDump(message)) if !message.contains("too many clients") => {
+                run.failed_dumps + 1
+            }
+            _ => 0,
+        };
         let may_go_on = crate::interruption::check().is_ok()
             && run.closings < MOST_CLOSINGS
+            && run.failed_dumps < MOST_FAILED_DUMPS
             && run.cleanings < MOST_CLEANINGS;
         match outcome {
             // The next attempt has them in its schema, or takes them in.
             Err(Error::NewPartitions) if may_go_on => {}
             Err(error) if error.is_transient() && may_go_on => {
-                tell(News::Warning(&format!("{}; trying again", with_cause(&error))));
+                tell(News::Warning(&format!("{}; trying again", error.with_cause())));
                 std::thread::sleep(RETRY_PAUSE);
             }
             Err(error) => {
@@ -116,16 +126,6 @@ pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Followed, Er
             }
             Ok(followed) => return Ok(followed),
         }
-    }
-}
-
-fn with_cause(error: &Error) -> String {
-    let cause = std::error::Error::source(error);
-    let answer = cause.and_then(|it| it.downcast_ref::<postgres::Error>()?.as_db_error());
-    match (answer, cause) {
-        (Some(answer), _) => format!("{error}: {}", answer.message()),
-        (None, Some(cause)) => format!("{error}: {cause}"),
-        (None, None) => error.to_string(),
     }
 }
 
@@ -514,7 +514,7 @@ impl<'a> Import<'a> {
                 match &trouble {
                     Some(error) => (self.tell)(News::Warning(&format!(
                         "the copy is not complete, and can't be cut over to: {}",
-                        with_cause(error)
+                        error.with_cause()
                     ))),
                     None => (self.tell)(News::Progress(&format!(
                         "Following: {lag:.1} s and {} KiB of log behind.",

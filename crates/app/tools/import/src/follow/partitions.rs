@@ -1,6 +1,6 @@
 //! Taking in the partitions that the source has gained since the import began.
 
-use postgres::{Client, Transaction};
+use postgres::Client;
 
 use super::replica::Replica;
 use super::rows::Point;
@@ -8,7 +8,7 @@ use super::stream::Stream;
 use super::{Import, schema_at};
 use crate::rows::compare;
 use crate::rows::{Checksum, Table, copy_piece, list_tables, rewritten_tables};
-use crate::schema::{Object, Schema, Stage};
+use crate::schema::{Schema, Stage};
 use crate::{Error, News};
 
 impl Import<'_> {
@@ -50,7 +50,11 @@ impl Import<'_> {
         let (index_attachments, after_rows): (Vec<_>, Vec<_>) =
             gained(Stage::AfterRows).into_iter().partition(|it| it.is_attachment);
         let mut transaction = self.keeper.transaction()?;
-        before_rows.into_iter().try_for_each(|it| it.create(&mut transaction))?;
+        // Their rows may refer to each other, so all are attached while they are empty. A replica checks no foreign key.
+        for object in [before_rows, after_rows, attachments, index_attachments].concat() {
+            object.create(&mut transaction)?;
+        }
+        transaction.batch_execute("SET LOCAL session_replication_role = replica")?;
         let mut names = Vec::new();
         for table in tables(&mut point.anchor)? {
             let mut sent = Checksum::default();
@@ -64,9 +68,6 @@ impl Import<'_> {
         if rewritten_tables(&mut point.anchor)?.iter().any(|it| new.contains(it)) {
             return Err(Error::NewPartitions);
         }
-        after_rows.into_iter().try_for_each(|it| it.create(&mut transaction))?;
-        attach(attachments, &mut transaction)?;
-        index_attachments.into_iter().try_for_each(|it| it.create(&mut transaction))?;
         super::Progress::store_schema(&schema, &mut transaction)?;
         transaction.commit()?;
         for name in names {
@@ -74,19 +75,4 @@ impl Import<'_> {
         }
         Ok(())
     }
-}
-
-/// A partition's rows may refer to those of another, which must then be attached first.
-fn attach(mut waiting: Vec<&Object>, target: &mut Transaction<'_>) -> Result<(), Error> {
-    while !waiting.is_empty() {
-        let mut refused = Vec::new();
-        for &object in &waiting {
-            refused.extend((!object.try_create(target)?).then_some(object));
-        }
-        if refused.len() == waiting.len() {
-            return refused.into_iter().try_for_each(|it| it.create(target));
-        }
-        waiting = refused;
-    }
-    Ok(())
 }

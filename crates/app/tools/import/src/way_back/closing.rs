@@ -5,6 +5,7 @@ use std::time::Instant;
 use postgres::{Client, GenericClient};
 
 use super::{MOST_SILENCE, POLL};
+use crate::fence::{self, Side};
 use crate::inventory::objects;
 use crate::notes::{self, Note, database_of};
 use crate::{Error, News, interruption};
@@ -54,7 +55,12 @@ pub(super) fn close(
             "whatever reads the slot {other} may lack the last commits; grant it CONNECT to let it fetch them"
         )));
     }
-    end_sessions(tidepool, slot)
+    end_sessions(tidepool, slot)?;
+    let tables =
+        "SELECT ARRAY(SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' AND nspname <> 'information_schema')";
+    let tables: Vec<u32> = tidepool.query_one(tables, &[])?.get(0);
+    fence::raise(tidepool, Side::Tidepool, &tables)
 }
 
 /// A superuser may connect again at once, so only its present sessions are waited for.
@@ -106,6 +112,7 @@ pub(super) fn reopen(
     notes::restore_read_only(&mut transaction)?;
     transaction.commit()?;
     tell(News::Progress("tidepool is open again, and PostgreSQL still follows it."));
+    fence::remove(tidepool, tell);
     Ok(())
 }
 

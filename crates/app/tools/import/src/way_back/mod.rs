@@ -18,13 +18,13 @@ use postgres::Client;
 
 use self::subscription::Subscription;
 use self::suspension::Guards;
-use crate::address::{Address, limit_lock_waits};
+use crate::address::{Address, SILENCE, limit_lock_waits};
 use crate::comparison::{self, Comparison, EqualTables, Exemptions};
 use crate::interruption::{self, Deferral};
 use crate::inventory::objects;
 use crate::notes::Note;
 use crate::rows::{Table, list_tables};
-use crate::{CutOver, Error, News};
+use crate::{CutOver, Error, News, fence};
 
 /// Of the publication and the subscription. The slot, and a role on each side, have a random word after it.
 pub(crate) const NAME: &str = "tidepool_way_back";
@@ -70,6 +70,7 @@ pub fn go_back(options: &GoBackOptions, tell: &dyn Fn(News<'_>)) -> Result<Optio
             "this database does not follow tidepool; it must have been cut over with --way-back"
                 .into(),
         ))?;
+        fence::remove(&mut postgres, tell);
         if !options.accept_loss {
             tidy(&new, &slot, tell);
         }
@@ -231,23 +232,24 @@ fn accepting_loss(
     subscription: &Subscription,
     tell: &dyn Fn(News<'_>),
 ) -> Result<CutOver, Error> {
-    let publisher = new.connect().and_then(|mut tidepool| {
-        limit_lock_waits(&mut tidepool)?;
-        subscription.check_publisher(&mut tidepool).map(|()| tidepool)
-    });
-    let mut tidepool = match publisher {
+    let mut tidepool = match reach(new, subscription).map_err(|error| error.with_cause()) {
         Ok(tidepool) => tidepool,
-        Err(error) if subscription.is_receiving(&mut postgres)? => {
+        Err(error) if subscription.can_log_in(&mut postgres)? => {
             return Err(Error::Unfit(format!(
                 "PostgreSQL still hears from tidepool; stop that, or name it in --from to have it closed ({error})"
             )));
         }
-        Err(_) => return open_unproved(&mut postgres, subscription, &Guards::default(), tell),
+        Err(error) => {
+            tell(News::Warning(&format!("tidepool is not closed, so keep it down ({error})")));
+            return open_unproved(&mut postgres, subscription, &Guards::default(), tell);
+        }
     };
     let _deferral = Deferral::begin()?;
     let outcome = closing::reopen(&mut tidepool, &subscription.slot, tell).and_then(|()| {
         closing::close(&mut tidepool, &subscription.slot, tell)?;
-        let health = subscription.check_health(&mut tidepool);
+        let health = subscription
+            .check_publisher(&mut tidepool)
+            .and_then(|()| subscription.check_health(&mut tidepool));
         if let Err(error) =
             health.and_then(|()| subscription.catch_up(&mut postgres, &mut tidepool))
         {
@@ -262,6 +264,19 @@ fn accepting_loss(
         .inspect_err(|_| recover(old, new, tell))
 }
 
+/// A node that is frozen, or has lost its stores, may take a connection and never answer.
+fn reach(tidepool: &Address, subscription: &Subscription) -> Result<Client, Error> {
+    let (tidepool, subscription) = (tidepool.clone(), subscription.clone());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        _ = sender.send(tidepool.connect().and_then(|mut tidepool| {
+            limit_lock_waits(&mut tidepool)?;
+            subscription.check_publisher_or_heir(&mut tidepool).map(|()| tidepool)
+        }));
+    });
+    receiver.recv_timeout(2 * SILENCE).unwrap_or(Err(Error::Unfit("--from does not answer".into())))
+}
+
 fn open_unproved(
     postgres: &mut Client,
     subscription: &Subscription,
@@ -269,16 +284,17 @@ fn open_unproved(
     tell: &dyn Fn(News<'_>),
 ) -> Result<CutOver, Error> {
     let began = Instant::now();
-    subscription.stop(postgres)?;
     let (all, followed) = (list_tables(postgres)?, subscription::tables(postgres)?);
     for name in all.iter().map(|it| &it.quoted_name).filter(|&it| followed.get(it) != Some(&true)) {
         tell(News::Warning(&format!("{name} was not followed, so it may lack rows of any age")));
     }
-    sequences::derive(postgres, tell)?;
     tell(News::Warning(
         "any right or password that was revoked or changed only on tidepool is valid again",
     ));
-    open(postgres, subscription, guards, tell)?;
+    subscription.while_stopped(postgres, |postgres| {
+        sequences::derive(postgres, tell)?;
+        open(postgres, subscription, guards, tell)
+    })?;
     Ok(CutOver { pause: began.elapsed(), comparison: Comparison::of(all, &EqualTables::new()) })
 }
 
@@ -300,6 +316,7 @@ fn open(
     crate::follow::closing::open(&mut transaction)?;
     Note::Returned.write(&mut transaction, &subscription.slot)?;
     transaction.commit()?;
+    fence::remove(postgres, tell);
     if !stale.is_empty() {
         let stale = stale.join(", ");
         tell(News::Warning(&format!("materialized views are as at the cutover: {stale}")));

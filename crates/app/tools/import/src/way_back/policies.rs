@@ -67,6 +67,7 @@ pub(super) fn with_other_conditions(
 }
 
 /// Each side prints conditions its own way, so PostgreSQL is given both, on a temporary twin of the table.
+/// It reads them twice, since it moves a cast of an array into the elements when it reads its own text.
 /// Returns `None` if it does not take them.
 fn reprint(
     postgres: &mut Client,
@@ -75,18 +76,25 @@ fn reprint(
     clauses: &str,
 ) -> Result<Option<String>, Error> {
     let mut trial = postgres.transaction()?;
+    // Reading a constant runs its domains' checks, which any role may have written. They can't leave a definer's role.
+    let reader = format!("tidepool_{}", crate::random_word());
+    let schemas =
+        "SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname !~ '^pg_'";
+    let schemas: String = trial.query_one(schemas, &[])?.get(0);
     trial.batch_execute(&format!(
-        "CREATE TEMP TABLE {table} (LIKE {schema}.{table}); CREATE POLICY trial ON pg_temp.{table}"
+        "CREATE TEMP TABLE {table} (LIKE {schema}.{table}); CREATE POLICY trial ON pg_temp.{table};
+         CREATE FUNCTION pg_temp.reprint(change text, clauses text, print text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql
+         AS 'BEGIN FOR pass IN 1..2 LOOP EXECUTE change || clauses; EXECUTE print INTO clauses; END LOOP; RETURN clauses; END';
+         CREATE ROLE {reader}; GRANT USAGE ON SCHEMA {schemas} TO {reader};
+         ALTER TABLE pg_temp.{table} OWNER TO {reader}; ALTER FUNCTION pg_temp.reprint OWNER TO {reader}"
     ))?;
-    let print = format!("{CONDITIONS} WHERE schemaname = pg_my_temp_schema()::regnamespace::text");
-    let mut clauses = clauses.to_owned();
-    // It moves a cast of an array into the elements when it reads its own text.
-    for _ in 0..2 {
-        match trial.execute(&format!("ALTER POLICY trial ON pg_temp.{table} {clauses}"), &[]) {
-            Err(error) if error.code().is_some() => return Ok(None),
-            outcome => outcome?,
-        };
-        clauses = trial.query_one(&print, &[])?.get(2);
+    let print = format!(
+        "SELECT clauses FROM ({CONDITIONS} WHERE schemaname = pg_my_temp_schema()::regnamespace::text) it(policy, roles, clauses)"
+    );
+    let change = format!("ALTER POLICY trial ON pg_temp.{table} ");
+    // Nothing follows this in the transaction, since that code may have changed a setting or the function.
+    match trial.query_one("SELECT pg_temp.reprint($1, $2, $3)", &[&change, &clauses, &print]) {
+        Err(error) if error.code().is_some() => Ok(None),
+        outcome => Ok(outcome?.get(0)),
     }
-    Ok(Some(clauses))
 }

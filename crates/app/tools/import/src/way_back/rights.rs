@@ -58,6 +58,11 @@ const LOANS: &str = "
     SELECT nspname || '.' || relname, 'freedom from ' || guard, NOT EXISTS (
         SELECT FROM unnest(reloptions) it WHERE CASE split_part(it, '=', 1) WHEN guard THEN split_part(it, '=', 2)::bool END)
     FROM pg_class JOIN schemas n ON n.oid = relnamespace, unnest(ARRAY['security_barrier', 'security_invoker']) guard
+    WHERE relkind = 'v'
+    UNION ALL
+    SELECT nspname || '.' || relname, 'freedom from ' || guard, NOT EXISTS (SELECT FROM unnest(reloptions) it WHERE it ~* pattern)
+    FROM pg_class JOIN schemas n ON n.oid = relnamespace,
+         (VALUES ('CHECK OPTION', '^check_option='), ('CASCADED CHECK OPTION', '^check_option=cascaded')) guards(guard, pattern)
     WHERE relkind = 'v'";
 
 /// Each role, what it may make later, and the privileges that those start with.

@@ -3,6 +3,8 @@
 //! The slot is made after the import's last write and before any client is let in. So the subscription needs no copy, and
 //! nothing comes back that came from there.
 
+use std::time::Duration;
+
 use postgres::config::Host;
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -14,6 +16,8 @@ use crate::differences::Differences;
 use crate::inventory::objects;
 use crate::notes::database_of;
 use crate::{Error, News};
+
+const LONGEST_LOGIN: Duration = Duration::from_secs(60);
 
 /// PostgreSQL finds the row of a table without a key by each type's own equality.
 const WITHOUT_EQUALITY: &str = "
@@ -51,17 +55,13 @@ pub(crate) fn rehearse(
     coverage::refuse_extra_tables(postgres, tidepool)?;
     let name = new_name();
     let connection = admit(tidepool, &name, address, route)?;
-    let outcome = postgres.transaction().and_then(|mut trial| {
-        create_subscription(&mut trial, &name, &connection, &name).and(trial.rollback())
-    });
+    let outcome = subscribe_on_trial(postgres, &connection, LONGEST_LOGIN);
     drop_role(tidepool, &name)?;
-    if let Some(answer) = outcome.as_ref().err().and_then(|error| error.as_db_error()) {
+    if let Some(refusal) = outcome? {
         return Err(Error::Unfit(format!(
-            "the source can't subscribe to tidepool for a way back (--way-back=KEYWORDS gives it another route): {}",
-            answer.message()
+            "the source can't subscribe to tidepool for a way back (--way-back=KEYWORDS gives it another route): {refusal}"
         )));
     }
-    outcome?;
     let mut differences =
         Differences { warnings: objects(postgres, NOT_TO_TRUNCATE)?, ..Differences::default() };
     for object in objects(postgres, WITHOUT_EQUALITY)? {
@@ -71,6 +71,21 @@ pub(crate) fn rehearse(
         );
     }
     Ok(differences)
+}
+
+/// Returns why PostgreSQL can't, if so.
+pub(super) fn subscribe_on_trial(
+    postgres: &mut Client,
+    connection: &str,
+    patience: Duration,
+) -> Result<Option<String>, Error> {
+    let (name, mut trial) = (new_name(), postgres.transaction()?);
+    let outcome = create_subscription(&mut trial, &name, connection, &name, patience);
+    trial.rollback()?;
+    match outcome.as_ref().err().and_then(|error| error.as_db_error()) {
+        Some(answer) => Ok(Some(answer.message().to_owned())),
+        None => Ok(outcome.map(|()| None)?),
+    }
 }
 
 /// An import's tables would stop the way back of an earlier one, and its cutover would remove that.
@@ -117,7 +132,7 @@ pub(crate) fn subscribe(
     };
     let connection = admit(tidepool, &slot, address, route)?;
     let mut transaction = postgres.transaction()?;
-    create_subscription(&mut transaction, &slot, &connection, NAME)?;
+    create_subscription(&mut transaction, &slot, &connection, NAME, LONGEST_LOGIN)?;
     suspension::suspend(&mut transaction, tell)?;
     Ok(transaction.commit()?)
 }
@@ -183,7 +198,8 @@ fn create_subscription(
     postgres: &mut Transaction<'_>,
     slot: &str,
     connection: &str,
-    publication: &str,
+    name: &str,
+    patience: Duration,
 ) -> Result<(), postgres::Error> {
     let (owner, connection) = (escape_identifier(slot), escape_literal(connection));
     // The next statement has a password, which must not reach PostgreSQL's log.
@@ -191,11 +207,11 @@ fn create_subscription(
         "CREATE ROLE {owner} SUPERUSER LOGIN; ALTER ROLE {owner} SET default_transaction_read_only = off;
          SET LOCAL log_min_error_statement = panic; SET LOCAL log_statement = none;
          SET LOCAL log_min_duration_statement = -1; SET LOCAL statement_timeout = {}",
-        (6 * SILENCE).as_millis()
+        patience.as_millis()
     ))?;
     postgres.batch_execute(&format!(
-        "CREATE SUBSCRIPTION {NAME} CONNECTION {connection} PUBLICATION {publication}
+        "CREATE SUBSCRIPTION {name} CONNECTION {connection} PUBLICATION {name}
              WITH (slot_name = {owner}, create_slot = false, copy_data = false);
-         ALTER SUBSCRIPTION {NAME} OWNER TO {owner}"
+         ALTER SUBSCRIPTION {name} OWNER TO {owner}"
     ))
 }

@@ -1,19 +1,20 @@
 //! PostgreSQL's subscription: whom it follows, and how far it has come.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use postgres::types::PgLsn;
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::escape_identifier;
 
-use super::{MOST_SILENCE, NAME, POLL};
+use super::{MOST_SILENCE, NAME, POLL, setup};
+use crate::address::SILENCE;
 use crate::{Error, interruption};
 
 /// A worker that fails this often without getting further has met a change that it can't apply.
 const MOST_FAILURES: i64 = 4;
-const WATCH: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub(super) struct Subscription {
     id: u32,
     pub slot: String,
@@ -35,6 +36,16 @@ impl Subscription {
         match tidepool.query_opt(sql, &[&self.slot])? {
             Some(_) => Ok(()),
             None => Err(Error::NotThePublisher(format!("it has no slot {}", self.slot))),
+        }
+    }
+
+    /// One that was promoted or restored, or whose slot was dropped, still has the role of that name.
+    pub fn check_publisher_or_heir(&self, tidepool: &mut Client) -> Result<(), Error> {
+        let sql = "SELECT FROM pg_database, unnest(datacl::text[]) item
+            WHERE datname = current_database() AND starts_with(item, $1 || '=') AND NOT pg_is_in_recovery()";
+        match tidepool.query(sql, &[&self.slot])?.is_empty() {
+            true => self.check_publisher(tidepool),
+            false => Ok(()),
         }
     }
 
@@ -131,17 +142,28 @@ impl Subscription {
         Ok(postgres.query_one(sql, &[&self.id])?.get(0))
     }
 
-    /// Whether any message reaches it during a short watch.
-    pub fn is_receiving(&self, postgres: &mut Client) -> Result<bool, Error> {
-        // A new worker's time is that of its start, but it has no position.
-        let sql = "SELECT max(last_msg_receipt_time) FROM pg_stat_subscription
-                   WHERE subid = $1 AND received_lsn IS NOT NULL";
-        let before: Option<SystemTime> = postgres.query_one(sql, &[&self.id])?.get(0);
-        std::thread::sleep(WATCH);
-        Ok(before < postgres.query_one(sql, &[&self.id])?.get(0))
+    /// Whether tidepool lets PostgreSQL in. The worker shows nothing of that while it is idle, stuck or disabled.
+    pub fn can_log_in(&self, postgres: &mut Client) -> Result<bool, Error> {
+        let sql = "SELECT subconninfo FROM pg_subscription WHERE oid = $1";
+        let connection: String = postgres.query_one(sql, &[&self.id])?.get(0);
+        Ok(setup::subscribe_on_trial(postgres, &connection, SILENCE)?.is_none())
     }
 
-    pub fn stop(&self, postgres: &mut Client) -> Result<(), Error> {
+    /// `work` ends the subscription. If it fails, PostgreSQL follows as before.
+    pub fn while_stopped(
+        &self,
+        postgres: &mut Client,
+        work: impl FnOnce(&mut Client) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let outcome = self.stop(postgres).and_then(|()| work(postgres));
+        if outcome.is_err() && self.is_enabled {
+            // If this fails too, the next run says how to enable it.
+            _ = postgres.batch_execute(&format!("ALTER SUBSCRIPTION {NAME} ENABLE"));
+        }
+        outcome
+    }
+
+    fn stop(&self, postgres: &mut Client) -> Result<(), Error> {
         postgres.batch_execute(&format!("ALTER SUBSCRIPTION {NAME} DISABLE"))?;
         // One that is trying to connect would not notice for minutes.
         let end_workers = "SELECT pg_terminate_backend(pid) FROM pg_stat_subscription WHERE subid = $1 AND pid IS NOT NULL";

@@ -1,0 +1,97 @@
+//! The side that a move has left takes no writes, not even a superuser's, and is as before once it is opened.
+
+use tidepool_testbed::{Client, eventually, fail, rows, sqlstate, succeed};
+
+use crate::import_differences::{CUT_OVER, assert_names, on_both};
+use crate::importing::Move;
+use crate::way_back::{PAY, PAYMENTS, with_a_way_back};
+use crate::{moving, start};
+
+const PARTITIONED: &str = "CREATE USER app PASSWORD 'secret';
+    CREATE TABLE payments (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF payments DEFAULT;
+    INSERT INTO payments VALUES (1); GRANT ALL ON payments TO app";
+const FENCE: &str = "SELECT tgname FROM pg_trigger WHERE tgname ~ 'tidepool'
+    UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'fence'";
+
+fn assert_refuses_writes(mut superuser: Client) {
+    rows(&mut superuser, "SET default_transaction_read_only = off");
+    for write in
+        ["INSERT INTO % VALUES (9)", "UPDATE % SET id = -id", "DELETE FROM %", "TRUNCATE %"]
+    {
+        for table in ["payments", "rest"] {
+            assert_eq!(sqlstate(&mut superuser, &write.replace('%', table)), "25006");
+        }
+    }
+}
+
+#[test]
+fn a_superuser_writes_only_to_the_side_that_is_open() {
+    on_both(PARTITIONED, |it| {
+        let it = with_a_way_back(it);
+        assert_refuses_writes(it.postgres.connect("postgres"));
+        it.target("TRUNCATE payments; INSERT INTO payments VALUES (2)");
+        succeed(&mut it.go_back());
+        assert_refuses_writes(it.cluster.connect(0));
+        assert_eq!(it.source("INSERT INTO payments VALUES (3); TABLE payments"), ["2", "3"]);
+        assert_eq!(it.source(FENCE), [""; 0]);
+    });
+}
+
+#[test]
+fn a_source_that_is_opened_by_hand_takes_writes_and_can_be_imported_again() {
+    let it = Move::new(PARTITIONED);
+    succeed(&mut it.import(CUT_OVER));
+    it.change_source(moving::REOPEN);
+    rows(&mut it.source_as("app").unwrap(), "INSERT INTO payments VALUES (2)");
+    for flags in [&[], CUT_OVER] {
+        let cluster = start("--nodes 1");
+        succeed(moving::import(&cluster, &it.postgres).args(flags));
+        assert_eq!(rows(&mut cluster.connect(0), &format!("TABLE payments; {FENCE}")), ["1", "2"]);
+    }
+    assert_refuses_writes(it.postgres.connect("postgres"));
+}
+
+#[test]
+fn a_roles_schema_does_not_pass_for_the_fence() {
+    let it = Move::new(&format!(
+        "{PARTITIONED}; CREATE SCHEMA tidepool_fence AUTHORIZATION app; SET ROLE app;
+         CREATE FUNCTION tidepool_fence.refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'"
+    ));
+    assert_names(&fail(&mut it.import(CUT_OVER)), &["\"tidepool_fence\" already exists"]);
+    rows(&mut it.source_as("app").unwrap(), "INSERT INTO payments VALUES (2)");
+}
+
+#[test]
+fn accepting_loss_finds_a_cluster_that_sends_nothing() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.change_source("ALTER SUBSCRIPTION tidepool_way_back DISABLE");
+    let said = fail(it.go_back().arg("--accept-loss").env("TIDEPOOL_PASSWORD", "mistyped"));
+    assert_names(&said, &["still hears from tidepool"]);
+    it.assert_only_tidepool_is_open();
+
+    eventually("its reader ends", || it.target("SELECT active FROM pg_replication_slots") == ["f"]);
+    it.target("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+    succeed(it.go_back().arg("--accept-loss"));
+    assert!(it.source_as("app").is_some() && it.target_as("app").is_none());
+}
+
+#[test]
+fn accepting_loss_does_not_wait_for_a_frozen_cluster() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.cluster.pause("node0");
+    let mut run = tidepool_testbed::Background::start(it.go_back().arg("--accept-loss"));
+    eventually("it has gone back", || run.has_ended());
+    assert_names(&run.finish(), &["Went back"]);
+}
+
+#[test]
+fn postgresql_still_follows_after_accepting_loss_has_failed() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.target("ALTER TABLE drafts FORCE ROW LEVEL SECURITY");
+    let mut reader = it.postgres.connect("postgres");
+    rows(&mut reader, "BEGIN; TABLE drafts");
+    assert_names(&fail(it.go_back().arg("--accept-loss")), &["PostgreSQL still follows"]);
+    assert_eq!(it.source("SELECT subenabled FROM pg_subscription"), ["t"]);
+    it.target(PAY);
+    eventually("it follows", || it.source("SELECT count(*) FROM payments") == ["1"]);
+}

@@ -1,0 +1,116 @@
+//! Refusing writes to a side that is closed. No setting keeps a superuser out, but a trigger binds it too.
+//!
+//! The triggers don't fire on a replica, so the way back passes. They refuse nothing once the database is open,
+//! so opening it never waits for their removal, which needs each table's readers gone.
+
+use postgres::Client;
+
+use crate::{Error, News};
+
+/// Of the triggers, and of the schema that has their function.
+pub(crate) const NAME: &str = "tidepool_fence";
+
+#[derive(Clone, Copy)]
+pub(crate) enum Side {
+    Postgres,
+    Tidepool,
+}
+
+/// Comes after the database was closed and its sessions ended. Waits for whoever has written since.
+pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(), Error> {
+    let (subject, is_closed) = match side {
+        Side::Postgres => ("the source", "datconnlimit = 0"),
+        Side::Tidepool => ("tidepool", "true"),
+    };
+    let in_doubt = "SELECT FROM pg_prepared_xacts WHERE database = current_database()";
+    if !client.query(in_doubt, &[])?.is_empty() {
+        return Err(Error::Unfit(format!(
+            "{subject} has prepared transactions; finish them first"
+        )));
+    }
+    let schema =
+        if triggers(client)?.is_none() { format!("CREATE SCHEMA {NAME};") } else { String::new() };
+    client.batch_execute(&format!(
+        "{QUIETLY}; {schema}
+         CREATE OR REPLACE FUNCTION {NAME}.refuse() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+         BEGIN
+             IF NOT (has_table_privilege('pg_database', 'SELECT') AND has_table_privilege('pg_db_role_setting', 'SELECT')) THEN
+                 RETURN NULL;
+             ELSIF EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
+                           WHERE datname = current_database() AND {is_closed}
+                             AND 'default_transaction_read_only=on' = ANY (setconfig)) THEN
+                 RAISE read_only_sql_transaction USING MESSAGE = 'this database is closed, since its clients have been moved to another';
+             END IF;
+             RETURN NULL;
+         END $$"
+    ))?;
+    let tables = Vec::from_iter(tables.iter().map(u32::to_string)).join(",");
+    // A vacuum against wraparound does not give way by itself.
+    let make_way = match side {
+        Side::Postgres => {
+            "PERFORM pg_cancel_backend(pid) FROM pg_stat_progress_vacuum v JOIN pg_stat_activity USING (pid)
+             WHERE relid = it.oid AND v.datname = current_database() AND backend_type = 'autovacuum worker';"
+        }
+        Side::Tidepool => "",
+    };
+    for_each_table(
+        client,
+        &format!("oid = ANY ('{{{tables}}}'::oid[])"),
+        &format!(
+            "{make_way}
+             IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = it.oid AND tgname = '{NAME}' AND tgfoid = '{NAME}.refuse'::regproc) THEN
+                 EXECUTE format('ALTER TABLE ONLY %s ENABLE TRIGGER {NAME}', it.name);
+             ELSE
+                 EXECUTE format('CREATE TRIGGER {NAME} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+                                 EXECUTE FUNCTION {NAME}.refuse()', it.name);
+             END IF"
+        ),
+    )
+}
+
+/// Comes after the database was opened, so it holds no client up for long, and a failure does no harm.
+pub(crate) fn remove(client: &mut Client, tell: &dyn Fn(News<'_>)) {
+    let outcome = triggers(client).and_then(|triggers| {
+        if triggers.is_some() {
+            for_each_table(
+                client,
+                &format!("oid IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = '{NAME}.refuse'::regproc)"),
+                &format!("SET LOCAL lock_timeout = '2s'; EXECUTE format('DROP TRIGGER {NAME} ON %s', it.name)"),
+            )?;
+            client.batch_execute(&format!("{QUIETLY}; DROP FUNCTION {NAME}.refuse(); DROP SCHEMA {NAME}"))?;
+        }
+        Ok(())
+    });
+    if let Err(error) = outcome {
+        tell(News::Warning(&format!(
+            "the side that was opened still has triggers named {NAME}, which now refuse nothing: {}. \
+            DROP SCHEMA {NAME} CASCADE removes them",
+            error.with_cause()
+        )));
+    }
+}
+
+/// Their oids, or `None` if there is no fence. What an ordinary role has made under its name is none.
+pub(crate) fn triggers(client: &mut Client) -> Result<Option<Vec<u32>>, Error> {
+    let sql = "SELECT ARRAY(SELECT oid FROM pg_trigger WHERE tgfoid = p.oid)
+        FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE nspname = $1 AND proname = 'refuse' AND pronargs = 0
+          AND NOT EXISTS (SELECT FROM pg_roles WHERE oid IN (proowner, nspowner) AND NOT rolsuper)";
+    Ok(client.query_opt(sql, &[&NAME])?.map(|row| row.get(0)))
+}
+
+/// No event trigger of the application's should take this for a migration.
+const QUIETLY: &str = "SET LOCAL session_replication_role = replica";
+
+/// One transaction each, so that it deadlocks with no one. The caller's next commit makes them durable.
+fn for_each_table(client: &mut Client, condition: &str, step: &str) -> Result<(), Error> {
+    Ok(client.batch_execute(&format!(
+        "DO $$ DECLARE it record; BEGIN
+             FOR it IN SELECT oid, oid::regclass::text AS name FROM pg_class WHERE {condition} LOOP
+                 {QUIETLY}; SET LOCAL synchronous_commit = off;
+                 {step};
+                 COMMIT;
+             END LOOP;
+         END $$"
+    ))?)
+}
