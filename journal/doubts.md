@@ -23,7 +23,6 @@
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
 - A volatile row with an ICU field is computed twice as an aggregate's sort key. A volatile call that is part of an ORDER BY key shares the select list's.
 - A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
-- A way back that `69d893fa` made has a slot whose name is not random, so `go-back` may accept another cluster.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The table lock of a bare Parse may outlast ROLLBACK TO.
 - A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
+Of 809: 782 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -74,6 +74,7 @@ Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
+| loss | [A backup did not sync the entry of the directory that it made](new-place-was-not-synced.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [`promote` took over from a site that was still in use](promotion-beside-a-busy-first-site.md) | fixed |
 | loss | [A planned promotion dropped the commits of a backup that was under way](promotion-did-not-wait-for-a-new-base.md) | fixed |
@@ -393,6 +394,7 @@ Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [`go-back --accept-loss` left a quiet cluster open, and hung on a frozen one](accept-loss-misjudged-the-cluster.md) | fixed |
 | loss | [A consumed slot said "retry" after a savepoint](consumed-slot-says-retry-after-a-savepoint.md) | fixed |
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
 | loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |
@@ -405,13 +407,16 @@ Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [Whether rows that were loaded before their table was published were sent depended on their number](load-before-publishing-is-lost.md) | fixed |
 | loss | [A load that was under way was in neither a new slot's snapshot nor its stream](load-in-flight-misses-a-new-slot.md) | fixed |
 | loss | [The transaction that made a slot lost its TRUNCATE](maker-of-a-slot-loses-its-truncate.md) | fixed |
+| loss | [`go-back` took another cluster for that of an earlier release's way back](old-way-back-trusted-another-cluster.md) | fixed |
 | loss | [An outbox event never reached the feed if its transaction also had a batch](outbox-event-is-lost-beside-a-batch.md) | fixed |
 | loss | [A slot of test_decoding missed the outbox events of an unpublished table](outbox-event-needs-a-publication.md) | fixed |
 | loss | [An outbox of 4 MB lost half its events](outbox-of-four-megabytes-loses-half-its-events.md) | fixed |
 | loss | [A second import skipped every table, and reported success](second-import-skips-the-tables.md) | fixed |
 | loss | [A call that had consumed a slot said "retry"](slot-is-consumed-by-a-call-that-says-retry.md) | fixed |
+| loss | [A superuser's write after a cutover or a return was lost](superuser-wrote-to-the-closed-side.md) | fixed |
 | loss | [`go-back` succeeded with other rows after a migration](way-back-diverges-after-a-schema-change.md) | fixed |
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
+| security | [`go-back` ran an ordinary role's code as PostgreSQL's superuser](go-back-ran-a-domains-check.md) | fixed |
 | security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
 | security | [A return revived an old owner](go-back-revived-an-old-owner.md) | fixed |
 | security | [`go-back` revived a policy's old condition, and other rights](go-back-revives-a-policys-condition.md) | fixed |
@@ -464,10 +469,12 @@ Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [A return refused a column named json](go-back-refuses-a-column-named-json.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
+| stop | [An import tried for ever if only `pg_dump` could not connect](import-retried-pg-dump-for-ever.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
 | stop | [Increments of a wide row exhausted one node after another](increments-of-a-wide-row-exhaust-every-node.md) | fixed |
 | stop | [One commit of many increments exhausted each capturing node in turn](increments-of-narrow-rows-exhaust-every-node.md) | fixed |
 | stop | [A cutover or a return left both sides closed](moves-left-both-sides-closed.md) | fixed |
+| stop | [New partitions whose rows referred to each other ended an import](new-partitions-in-a-circle.md) | fixed |
 | stop | [New partitions with a foreign key between them ended an import](new-partitions-were-attached-by-name.md) | fixed |
 | stop | [Two prepared increments could never be committed once their row had grown](prepared-increments-block-each-other.md) | fixed |
 | stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
@@ -486,6 +493,9 @@ Of 799: 772 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [An import refused a trigger's function that had a branch for each table](import-refuses-a-shared-trigger.md) | fixed |
 | promise | [One transaction that incremented many wide rows ended all slots](increments-of-many-wide-rows-end-all-slots.md) | fixed |
 | promise | [A dump of PostgreSQL 17 lost its grants](newer-dump-lost-its-grants.md) | fixed |
+| promise | [`pg_restore --clean` could not drop a partitioned table's keys](only-refused-to-drop-a-partitioned-key.md) | fixed |
+| promise | [An import refused a function whose record had other types on another branch](rehearsal-refused-a-record-of-two-types.md) | fixed |
+| promise | [`status` did not say that a way back had stopped](status-overlooked-the-way-back.md) | fixed |
 | promise | [Loads and publications of unrelated tables deadlocked](unrelated-publications-deadlock.md) | fixed |
 | promise | [VACUUM FULL ended an import](vacuum-full-ended-an-import.md) | fixed |
 | promise | [The manual's way out stopped at the role `postgres`](way-out-stopped-at-role-postgres.md) | fixed |

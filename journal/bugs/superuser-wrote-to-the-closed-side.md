@@ -18,6 +18,7 @@ It does not fire on a replica, so the way back passes. Opening removes the trigg
 **Limits.** DDL passes, since the way back needs it, and a table that is made later has no trigger. So do `nextval`, and a superuser who asks for `session_replication_role = replica`.
 A cutover fails, with the source open, if that lacks PL/pgSQL or has a schema of its own named `tidepool_fence`.
 
-**Cost.** COST
+**Cost.** One small commit for each table, in the pause. With 300 empty tables, a cutover's pause was 2.0 s before and 1.1 s after, and a return's 1.1 and 3.0 s. Those are single runs on busy cores, the later ones of a debug build.
+Removing the triggers can hold one table's clients for 2 s behind a long reader, and then gives up with a warning.
 
 **Test.** `closed_sides::a_superuser_writes_only_to_the_side_that_is_open`, the two tests after it, and `round_trip`.

@@ -191,6 +191,33 @@ fn no_one_goes_back_from_another_cluster() {
 }
 
 #[test]
+fn no_one_goes_back_from_another_cluster_with_a_slot_of_the_same_name() {
+    let [live, drill] = [(); 2].map(|()| with_a_way_back(Move::new(PAYMENTS)));
+    for (it, digit) in [(&live, "1"), (&drill, "2")] {
+        // As an earlier release named them.
+        let (password, port) = (digit.repeat(32), it.cluster.port(0));
+        it.target(&format!(
+            "CREATE USER tidepool_way_back_5 REPLICATION PASSWORD '{password}';
+             GRANT CONNECT ON DATABASE tidepool TO tidepool_way_back_5"
+        ));
+        it.target("SELECT pg_create_logical_replication_slot('tidepool_way_back_5', 'pgoutput')");
+        it.change_source(&format!("ALTER SUBSCRIPTION tidepool_way_back SET (slot_name = tidepool_way_back_5);
+             ALTER SUBSCRIPTION tidepool_way_back
+             CONNECTION $$host=127.0.0.1 port={port} dbname=tidepool user='tidepool_way_back_5' password='{password}' $$"));
+    }
+    for flag in ["--accept-loss", "--skip-comparison=all"] {
+        assert_names(
+            &fail(live.go_back_from(&drill.cluster).arg(flag)),
+            &["subscription's password"],
+        );
+        drill.assert_only_tidepool_is_open();
+    }
+    let is_read = "SELECT active FROM pg_replication_slots WHERE slot_name = 'tidepool_way_back_5'";
+    eventually("it reads that slot", || live.target(is_read) == ["t"]);
+    succeed(&mut live.go_back());
+}
+
+#[test]
 fn a_return_that_is_stopped_opens_tidepool_as_it_was() {
     let it = with_a_way_back(Move::new(PAYMENTS));
     it.target(

@@ -82,6 +82,7 @@ pub fn go_back(options: &GoBackOptions, tell: &dyn Fn(News<'_>)) -> Result<Optio
     let mut tidepool = new.connect()?;
     limit_lock_waits(&mut tidepool)?;
     subscription.check_publisher(&mut tidepool)?;
+    subscription.check_password(&mut postgres, &new)?;
     closing::reopen(&mut tidepool, &subscription.slot, tell)?;
     let mut run = Return { old: &old, new: &new, options, tell, postgres, tidepool, subscription };
     run.prepare()?;
@@ -232,7 +233,7 @@ fn accepting_loss(
     subscription: &Subscription,
     tell: &dyn Fn(News<'_>),
 ) -> Result<CutOver, Error> {
-    let mut tidepool = match reach(new, subscription).map_err(|error| error.with_cause()) {
+    let mut tidepool = match reach(old, new, subscription).map_err(|error| error.with_cause()) {
         Ok(tidepool) => tidepool,
         Err(error) if subscription.can_log_in(&mut postgres)? => {
             return Err(Error::Unfit(format!(
@@ -265,12 +266,17 @@ fn accepting_loss(
 }
 
 /// A node that is frozen, or has lost its stores, may take a connection and never answer.
-fn reach(tidepool: &Address, subscription: &Subscription) -> Result<Client, Error> {
-    let (tidepool, subscription) = (tidepool.clone(), subscription.clone());
+fn reach(
+    postgres: &Address,
+    tidepool: &Address,
+    subscription: &Subscription,
+) -> Result<Client, Error> {
+    let (old, new, subscription) = (postgres.clone(), tidepool.clone(), subscription.clone());
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
-        _ = sender.send(tidepool.connect().and_then(|mut tidepool| {
+        _ = sender.send(new.connect().and_then(|mut tidepool| {
             limit_lock_waits(&mut tidepool)?;
+            subscription.check_password(&mut old.connect()?, &new)?;
             subscription.check_publisher_or_heir(&mut tidepool).map(|()| tidepool)
         }));
     });

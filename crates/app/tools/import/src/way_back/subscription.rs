@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use postgres::error::SqlState;
 use postgres::types::PgLsn;
 use postgres::{Client, Transaction};
 use postgres_protocol::escape::escape_identifier;
 
 use super::{MOST_SILENCE, NAME, POLL, setup};
-use crate::address::SILENCE;
+use crate::address::{Address, SILENCE};
 use crate::{Error, interruption};
 
 /// A worker that fails this often without getting further has met a change that it can't apply.
@@ -28,6 +29,25 @@ impl Subscription {
             WHERE subname = $1 AND datname = current_database()";
         let row = postgres.query_opt(sql, &[&NAME])?;
         Ok(row.map(|row| Subscription { id: row.get(0), slot: row.get(1), is_enabled: row.get(2) }))
+    }
+
+    /// An earlier release named the slot by the database's number, which other clusters have too. But its password was random.
+    pub fn check_password(&self, postgres: &mut Client, tidepool: &Address) -> Result<(), Error> {
+        let sql = r"SELECT regexp_match(subconninfo, $$user='(\w+)' password='([0-9a-f]{32})'(?!.*password)$$)
+            FROM pg_subscription WHERE oid = $1 AND subslotname !~ '_import_'";
+        let row = postgres.query_opt(sql, &[&self.id])?;
+        let login = row.and_then(|row| row.get::<_, Option<Vec<String>>>(0));
+        let Some([user, password]) = login.as_deref() else { return Ok(()) };
+        let mut tidepool = tidepool.clone();
+        tidepool.config.user(user).password(password);
+        match tidepool.connect_as_it_is() {
+            Err(Error::Connect { source, .. })
+                if source.code() == Some(&SqlState::INVALID_PASSWORD) =>
+            {
+                Err(Error::NotThePublisher("it does not know the subscription's password".into()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The slot's name is random, and no backup or standby has slots.
