@@ -19,16 +19,13 @@
   [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
 - `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
-- `tidepool check` got 42704 for an indexed function whose body names a type of `public` without its schema.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
-- A volatile row with an ICU field is computed twice as an aggregate's sort key. A volatile call that is part of an ORDER BY key shares the select list's.
 - A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The table lock of a bare Parse may outlast ROLLBACK TO.
-- A polymorphic function's literal is checked against the other argument's domain though it is not used. An upgraded view may print a call that is overloaded by a domain without its cast, so that its dump does not restore.
 - After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
-- Creating a database's first domain may make an earlier release's unique index on a polymorphic function refuse writes until the next login. Rows of `01ec486` are still computed again on a guess from a function's words.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. [Two causes](shelved-logs.md) are fixed, and a restart of all nodes is a known issue.
+- Rows of `01ec486` are still computed again on a guess from a function's words.
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - The simulator does not exercise `txn/src/transaction/waits.rs`.
 

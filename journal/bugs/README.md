@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 809: 782 fixed, 9 refused, 5 left, 13 no bug.
+Of 810: 783 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -796,6 +796,7 @@ Of 809: 782 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
 | wrong | [An upgrade kept a call's old type in indexes and views](upgrade-kept-a-calls-old-type.md) | fixed |
 | wrong | [An upgrade left an index on a mended function stale](upgrade-leaves-a-function-index-stale.md) | fixed |
+| wrong | [An upgrade missed the indexes whose functions had mended queries](upgrade-missed-indexes-of-mended-queries.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index in another time zone](upgrade-rebuilt-a-sound-index-in-another-zone.md) | fixed |
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |

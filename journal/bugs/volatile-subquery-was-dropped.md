@@ -9,6 +9,6 @@ A lead of the review of `69d893fa`. `SELECT count(*) FROM (SELECT (SELECT pay())
 **Fix.** `Expr::must_run` tells it apart, and both rewrites ask that. A sibling lay under an excuse of the regression replay:
 a volatile call in ROWS FROM ran again whenever its neighbour did. It is now such a subquery, unless it gives a set of arrays or has a column definition list.
 
-**Test.** The scenario `unread-subqueries.txt`, and `no_rewrite_changes_an_answer_or_how_often_a_function_runs`.
+**Test.** The scenario `unread-subqueries.txt`.
 
 **Cost.** None.

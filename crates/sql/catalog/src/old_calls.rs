@@ -125,9 +125,12 @@ impl Catalog {
 
     fn reaches_changed_function(&self, table: &Table, text: &StoredSql) -> bool {
         let functions = self.old_functions_reached(text);
-        functions.iter().any(|it| may_have_changed(it) || self.may_be_chosen_by_a_domain(it))
-            || functions.iter().any(|it| it.is_polymorphic())
-                && self.reaches_domain(table, text, &functions)
+        functions.iter().any(|it| {
+            may_have_changed(it)
+                || self.may_be_chosen_by_a_domain(it)
+                || self.may_use_mended_sql(it)
+        }) || functions.iter().any(|it| it.is_polymorphic())
+            && self.reaches_domain(table, text, &functions)
     }
 
     /// A body is bound only when it runs, so it is taken to call every function that it mentions.
@@ -177,6 +180,28 @@ impl Catalog {
                 source.id() != table.id && text.uses.contains(&source.id())
                     || definitions.iter().any(|it| it.contains(&name))
             })
+    }
+
+    /// Too many answers of queries were mended to tell them apart, so any subquery, view or aggregate counts.
+    fn may_use_mended_sql(&self, function: &Function) -> bool {
+        const MENDED: [&str; 8] = [
+            "pg_typeof",
+            "diagnostics",
+            "quote_literal",
+            "quote_nullable",
+            "over",
+            "rollup",
+            "cube",
+            "grouping",
+        ];
+        let body = function.body.to_lowercase();
+        let words = Vec::from_iter(body.split(|it: char| !it.is_alphanumeric() && it != '_'));
+        function.aggregation.is_some()
+            || words.iter().any(|it| MENDED.contains(it))
+            || words.iter().filter(|it| **it == "select").count()
+                > usize::from(function.language == Language::Sql)
+            || words.contains(&"from")
+                && self.views().any(|it| body.contains(&it.name.to_lowercase()))
     }
 
     /// Whether an argument's domain could decide which function of its name is called.

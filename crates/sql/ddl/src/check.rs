@@ -4,8 +4,8 @@
 //! batch is compared at a snapshot of its own, and none is kept for long. That is slow, so a large table first tries `checksums.rs`.
 
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
-use tidepool_catalog::{EntryList, Index, ObjectId, Table};
-use tidepool_query::{Recomputer, TableLayout};
+use tidepool_catalog::{ColumnDefault, EntryList, Index, ObjectId, StoredSql, Table};
+use tidepool_query::{Purpose, Recomputer, TableLayout};
 use tidepool_txn::{RowKey, View};
 use tidepool_types::{Result, Value};
 
@@ -34,6 +34,11 @@ impl Ddl<'_> {
             }
         }
         let layout = self.layout_of(&table)?;
+        if let Some(name) = self.part_that_follows_styles(&table) {
+            return Ok(Some(format!(
+                "\"{name}\" depends on each writer's DateStyle or IntervalStyle, and its dump will not restore; define it anew"
+            )));
+        }
         let with_old_calls =
             table.indexes.iter().filter(|it| catalog.doubt_about(&table, it).is_some());
         if let Some(Index { name, .. }) = layout.doubtful_indexes().chain(with_old_calls).next() {
@@ -65,6 +70,18 @@ impl Ddl<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// The name of such an index or generated column, which only an earlier release would make.
+    fn part_that_follows_styles<'t>(&self, table: &'t Table) -> Option<&'t str> {
+        let follows = |text: &StoredSql| {
+            self.compile(table, text, Purpose::Transform, None).is_ok_and(|it| it.follows_styles())
+        };
+        let index = table.indexes.iter().find(|it| it.texts().any(follows));
+        let column = table.live_columns().find(
+            |it| matches!(&it.1.default, Some(ColumnDefault::Generated(text)) if follows(text)),
+        );
+        index.map(|it| &*it.name).or(column.map(|it| &*it.1.name))
     }
 
     async fn next_batch(&self, tree: TreeId, start: &mut Key) -> Result<Option<(View, RowBatch)>> {

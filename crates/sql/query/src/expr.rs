@@ -304,6 +304,14 @@ impl Expr {
         })
     }
 
+    /// Whether it quotes a date or an interval, which an earlier release took for immutable.
+    pub fn follows_styles(&self) -> bool {
+        self.any(&mut |part| {
+            matches!(part, Expr::Apply(Operation::Function(it), _)
+                if it.name.starts_with("quote_") && it.volatility != Volatility::Immutable)
+        })
+    }
+
     /// Whether it calls a function that a user has defined.
     pub fn calls_functions(&self) -> bool {
         self.any(&mut |part| {

@@ -266,6 +266,11 @@ impl Expression {
         self.expr.size_bytes() + self.plan().map_or(0, Plan::size_bytes)
     }
 
+    /// Whether it quotes a date or an interval.
+    pub fn follows_styles(&self) -> bool {
+        self.expr.follows_styles()
+    }
+
     pub fn volatility(&self) -> Volatility {
         self.expr.volatility()
     }

@@ -562,3 +562,33 @@ fn no_handler_catches_the_end_of_an_upgrades_wait() {
     rows(&mut login.join().unwrap(), "COMMIT PREPARED 'rates'");
     succeed(&mut cluster.tidepool(&["check"]));
 }
+
+#[test]
+fn its_indexes_on_functions_with_mended_queries_are_rebuilt() {
+    let cluster =
+        crate::backups::restore(&Written::named("old-queries").0.path().join("archive"), &[]);
+    for table in ["typed", "counted", "summed"] {
+        assert_eq!(
+            sqlstate(&mut cluster.connect(0), &format!("INSERT INTO {table} VALUES (7)")),
+            "23505"
+        );
+    }
+}
+
+#[test]
+fn its_indexes_that_follow_the_styles_are_not_read_and_are_named_by_the_check() {
+    let cluster =
+        crate::backups::restore(&Written::named("old-queries").0.path().join("archive"), &[]);
+    let client = &mut cluster.connect(0);
+    rows(client, "SET datestyle = German; INSERT INTO days VALUES ('2020-01-02'); RESET datestyle");
+    assert_eq!(
+        rows(client, "SELECT day FROM days WHERE quote_literal(day) = $$'2020-01-02'$$"),
+        ["2020-01-02"]
+    );
+    for table in ["days", "labels"] {
+        assert!(
+            rows(client, &format!("SELECT tidepool_check_table('{table}')"))[0]
+                .contains("DateStyle")
+        );
+    }
+}

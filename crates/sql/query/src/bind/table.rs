@@ -228,12 +228,14 @@ impl Binder<'_> {
             let is_doubtful = table.is_old_index(index.id)
                 && parts.iter().chain(&predicate).any(|it| doubtful::has_changed(self.catalog, it))
                 || doubt.is_some_and(|it| it != tidepool_catalog::Doubt::Unverified);
+            let follows_styles = parts.iter().chain(&predicate).any(Expr::follows_styles);
             shapes.push(IndexShape {
                 parts,
                 predicate,
                 is_inverted: index.is_inverted(),
                 is_doubtful,
                 is_unreadable: doubt.is_some()
+                    || follows_styles
                     || self.catalog.is_too_new(index.id)
                     || index.reverse_tree.is_none()
                         && index
