@@ -31,7 +31,7 @@ enum Recall {
 
 impl Client {
     pub(super) async fn recall_in_every_way(&mut self) -> Result<(), Stop> {
-        for recall in [Recall::AfterCommit, Recall::AmidClaims, Recall::ByEpoch, Recall::AmidBatch]
+        for recall in [Recall::AfterCommit, Recall::AmidClaims, Recall::AmidBatch, Recall::ByEpoch]
         {
             self.transact(async |transaction| transaction.recall_waiver(recall).await).await;
         }

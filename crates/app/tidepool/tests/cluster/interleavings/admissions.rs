@@ -33,6 +33,19 @@ impl Difference<'_> {
         others.into_iter().any(|it| parts.iter().any(|part| self.sent[it].all.contains(part)))
     }
 
+    /// Those that only the wide grammar needs.
+    pub fn further_admission(&self) -> Option<&'static str> {
+        let skips = self.asks(&["SKIP LOCKED"]) && self.ours.says("SELECT 0");
+        if self.theirs.says("ERROR 40001")
+            && self.sent[self.client].all.contains("REPEATABLE READ")
+            && (skips || self.ours.says("ERROR 55P03"))
+        {
+            return Some("With NOWAIT or SKIP LOCKED it gets 55P03 or skips the row");
+        }
+        let was_busy = self.theirs.waits() || self.theirs.says("ERROR 55P03") || self.asks(&["SKIP LOCKED"]);
+        admission_of_fewer_locks(self.sent, self.waiter).filter(|_| was_busy && !self.ours.waits())
+    }
+
     /// The words by which the manual admits to it, if it does.
     pub fn admission(&self) -> Option<&'static str> {
         let Difference { ours, theirs, .. } = *self;

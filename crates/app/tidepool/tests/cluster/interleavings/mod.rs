@@ -219,7 +219,8 @@ fn play(
                     waiter,
                     defers_increments: increments == "deferred",
                 };
-                let Some(words) = difference.admission() else {
+                let further = difference.further_admission().filter(|_| grammar == Grammar::Wide);
+ let Some(words) = difference.admission().or(further) else {
                     return Err(format!("{story}\ntidepool: {got:?}"));
                 };
                 assert!(is_documented(words), "{words}");
