@@ -42,7 +42,15 @@ impl Difference<'_> {
         {
             return Some("With NOWAIT or SKIP LOCKED it gets 55P03 or skips the row");
         }
-        let was_busy = self.theirs.waits() || self.theirs.says("ERROR 55P03") || self.asks(&["SKIP LOCKED"]);
+        if let Some(waiter) = self.waiter
+            && *self.ours == Reaction::Waits(vec![waiter])
+            && self.asks(&["UPDATE parents"])
+            && ["FROM parents", "FOR UPDATE"].iter().all(|it| self.sent[waiter].last.contains(it))
+        {
+            return Some("Waiters for a row keep their order");
+        }
+        let was_busy =
+            self.theirs.waits() || self.theirs.says("ERROR 55P03") || self.asks(&["SKIP LOCKED"]);
         admission_of_fewer_locks(self.sent, self.waiter).filter(|_| was_busy && !self.ours.waits())
     }
 

@@ -220,7 +220,7 @@ fn play(
                     defers_increments: increments == "deferred",
                 };
                 let further = difference.further_admission().filter(|_| grammar == Grammar::Wide);
- let Some(words) = difference.admission().or(further) else {
+                let Some(words) = difference.admission().or(further) else {
                     return Err(format!("{story}\ntidepool: {got:?}"));
                 };
                 assert!(is_documented(words), "{words}");
