@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 810: 783 fixed, 9 refused, 5 left, 13 no bug.
+Of 811: 784 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -728,6 +728,7 @@ Of 810: 783 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
+| wrong | [A group under `{0}` gave the whole match](group-that-is-never-repeated.md) | fixed |
 | wrong | [Grouping sets took two keys for one](grouping-sets-merged-two-keys.md) | fixed |
 | wrong | [A function in FROM ran though WHERE was false](guarded-function-runs-anyway.md) | fixed |
 | wrong | [An EXCEPTION block caught a result that did not fit its type, and undid its writes](handler-catches-the-cast-of-return.md) | fixed |

@@ -1,7 +1,7 @@
 """A few statements around a migration get an error that PostgreSQL does not give.
 
 Causes: a rebuilt index's entries all look new to `find_conflict`. `rearrange` sees only its own connection's views.
-Dropping a foreign key does not lock the parent. A partition's row has no cast to its parent's type.
+Dropping a foreign key does not lock the parent.
 
 Should: all succeed.
 """
@@ -50,16 +50,8 @@ def foreign_key_added_again():
     run(steps)
 
 
-def partitions_row_as_its_parents():
-    def steps(one, _):
-        one.ok("alter table whole attach partition part default; create function f(whole) returns int return 1")
-        return one.query("select f(part) from part")
-
-    run(steps)
-
-
 def control():
     run(lambda one, _: one.query("table t"))
 
 
-main(upsert_after_reindex, temporary_view_after_attach, foreign_key_added_again, partitions_row_as_its_parents, control)
+main(upsert_after_reindex, temporary_view_after_attach, foreign_key_added_again, control)

@@ -144,6 +144,16 @@ fn thousands_of_groups_cost_nothing_unless_they_are_asked_for() {
 }
 
 #[test]
+fn a_long_line_is_split_into_groups_and_no_group_is_forgotten() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    let fields =
+        "regexp_match(repeat(repeat('x', 1666) || ',', 60), '^' || repeat('([^,]*),', 60))";
+    assert_eq!(client.query(&format!("SELECT cardinality({fields})")).lines()[0], "(60)");
+    assert_eq!(client.query("SELECT substring('ab' FROM '(x){0}ab')").lines(), ["ERROR 0A000"]);
+}
+
+#[test]
 fn a_timeout_ends_the_check_of_xml() {
     let server = TestServer::start();
     let mut client = server.connect();

@@ -16,8 +16,8 @@ use crate::error::check_work;
 const MAX_BOUNDS_BYTES: usize = 128 << 20;
 /// Two bounds, for this byte and for the next.
 const BYTES_PER_GROUP_AND_STATE: usize = 4 * size_of::<usize>();
-/// Copying the bounds of so many takes about as long as following a state.
-const GROUPS_PER_STEP: usize = 8;
+/// With fewer, the longest search that is allowed still ends within about a second.
+const GROUPS_PER_STEP: usize = 64;
 
 /// Where the whole match is, and then each group that took part.
 pub(crate) type Groups = Vec<Option<Range<usize>>>;

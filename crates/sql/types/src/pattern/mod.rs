@@ -39,7 +39,6 @@ pub(crate) struct Pattern {
     longest: Regex,
     /// The other two know no groups, which would cost memory with the square of their number.
     groups: OnceCell<Result<GroupFinder>>,
-    has_groups: bool,
     translation: Translation,
     /// The most work that a search may take for each byte of text.
     work_per_byte: usize,
@@ -77,7 +76,6 @@ impl PatternCache {
             first: build(&tree, MatchKind::LeftmostFirst, WhichCaptures::Implicit)?,
             longest: build(&tree, MatchKind::All, WhichCaptures::Implicit)?,
             groups: OnceCell::new(),
-            has_groups: tree.properties().explicit_captures_len() > 0,
             translation,
             work_per_byte: source.len().max(positions(&tree, false).saturating_mul(WORK_PER_STATE)),
             reach_bytes: reach.unwrap_or(usize::MAX),
@@ -130,7 +128,7 @@ impl Pattern {
     }
 
     pub fn has_groups(&self) -> bool {
-        self.has_groups
+        self.translation.has_groups
     }
 
     /// All matches from a byte on that don't overlap. After an empty one, a character is skipped.
@@ -167,7 +165,7 @@ impl Pattern {
             return Ok(None);
         };
         let first = first.range();
-        let with_groups = with_groups && self.has_groups;
+        let with_groups = with_groups && self.translation.has_groups;
         let Translation { has_lazy, has_greedy, has_doubtful_groups, .. } = self.translation;
         let at_start = Input::new(text).range(first.start..).anchored(Anchored::Yes);
         let end = if has_lazy {

@@ -42,6 +42,8 @@ pub(super) struct Translation {
     pub has_lazy: bool,
     /// Alternatives count, since they too prefer the longest.
     pub has_greedy: bool,
+    /// The library forgets one that is repeated no times.
+    pub has_groups: bool,
     /// The same match might be split among the groups differently by the two sets of rules.
     pub has_doubtful_groups: bool,
 }
@@ -202,6 +204,7 @@ impl Translator<'_> {
             return Err(unsupported("lookaround or a comment"));
         }
         let opening = if self.eat("?:") { "(?:" } else { "(" };
+        self.output.has_groups |= opening == "(";
         self.push(opening);
         self.depth += 1;
         Ok(false)
