@@ -285,14 +285,6 @@ impl Piece {
             }
         }
     }
-
-    /// The inverse of [`Piece::of`].
-    pub fn into_write(self) -> PageWrite {
-        match self.base {
-            Some(base) => PageWrite::Delta { base, bytes: self.bytes },
-            None => PageWrite::Image(self.bytes),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

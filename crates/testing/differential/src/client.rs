@@ -16,6 +16,8 @@ pub type Row = Vec<Option<Vec<u8>>>;
 /// No statement of ours takes this long, so it is a hang.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+const COPY_MESSAGE_BYTES: usize = 64 << 10;
+
 /// The oids of types that a script creates differ from server to server.
 /// With the types of extensions, which in tidepool lie a little below those of users.
 const FIRST_USER_OID: u32 = 15000;
@@ -74,20 +76,25 @@ impl Client {
 
     pub fn ask(&mut self, sql: &str, protocol: Protocol) -> io::Result<Answer> {
         self.send(sql, protocol)?;
-        self.answer(&[])
+        self.answer(&[], || ())
     }
 
     /// `data` is sent if the statement is a COPY that asks for it.
     pub fn ask_with_data(&mut self, sql: &str, data: &[u8]) -> io::Result<Answer> {
+        self.ask_with_parts(sql, &[data], || ())
+    }
+
+    /// The same, with a `pause` between the parts of the data.
+    pub fn ask_with_parts(&mut self, sql: &str, parts: &[&[u8]], pause: impl FnMut()) -> io::Result<Answer> {
         self.send(sql, Protocol::Simple)?;
-        self.answer(data)
+        self.answer(parts, pause)
     }
 
     pub fn is_in_block(&self) -> bool {
         self.protocol.is_in_transaction()
     }
 
-    fn answer(&mut self, data: &[u8]) -> io::Result<Answer> {
+    fn answer(&mut self, parts: &[&[u8]], mut pause: impl FnMut()) -> io::Result<Answer> {
         let (mut answer, mut table) = (Answer::default(), Table::default());
         loop {
             match self.receive()? {
@@ -115,7 +122,13 @@ impl Client {
                     (answer.sqlstate, answer.message) = (Some(code), message);
                 }
                 Message::CopyInResponse(_) => {
-                    self.protocol.copy_data(data)?;
+                    for (place, part) in parts.iter().enumerate() {
+                        if place > 0 {
+                            self.protocol.write_to(&mut self.socket)?;
+                            pause();
+                        }
+                        part.chunks(COPY_MESSAGE_BYTES).try_for_each(|it| self.protocol.copy_data(it))?;
+                    }
                     self.protocol.copy_done();
                 }
                 Message::ReadyForQuery(_) => return Ok(answer),
@@ -152,6 +165,12 @@ impl Client {
 
     fn receive(&mut self) -> io::Result<Message> {
         self.protocol.receive(&mut self.socket)
+    }
+}
+
+impl Answer {
+    pub fn agrees_with(&self, other: &Answer) -> bool {
+        self.sqlstate == other.sqlstate && self.results == other.results
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod calls;
 mod client;
+mod cross;
 mod definitions;
 mod grammar;
 mod regression;
@@ -14,7 +15,7 @@ mod rewrites;
 mod rights;
 mod sqlsmith;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::{fmt, io};
 
 use postgres::Config;
@@ -23,6 +24,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::client::{Answer, Client, Protocol, Table};
+pub use crate::cross::{Cell, run_cross};
 use crate::grammar::Grammar;
 pub use crate::regression::{Findings, replay_regression};
 
@@ -197,7 +199,7 @@ impl Pair {
     }
 
     fn note_answers(&mut self, blamed: &str, ours: &Answer, theirs: &Answer) {
-        if ours.sqlstate == theirs.sqlstate && ours.results == theirs.results {
+        if ours.agrees_with(theirs) {
             self.report.errors += usize::from(ours.sqlstate.is_some());
         } else {
             let (left, right) = (describe(theirs, ours), describe(ours, theirs));
@@ -244,7 +246,7 @@ fn describe(answer: &Answer, other: &Answer) -> String {
     let mut results = answer.results.iter().enumerate();
     let differing = results.find(|(index, table)| other.results.get(*index) != Some(table)).map(
         |(index, table)| {
-            let theirs = other.results.get(index).map_or(&[][..], |table| &table.rows);
+            let theirs: HashSet<_> = other.results.get(index).into_iter().flat_map(|table| &table.rows).collect();
             let unique: Vec<_> =
                 table.rows.iter().filter(|row| !theirs.contains(row)).cloned().collect();
             let rows = if unique.is_empty() { table.rows.clone() } else { unique };

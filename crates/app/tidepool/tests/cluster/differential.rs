@@ -2,11 +2,11 @@
 
 use std::thread;
 
-use tidepool_differential::{Pair, Report, Subject};
+use tidepool_differential::{Cell, Pair, Report, Subject, run_cross};
 use tidepool_testbed::postgres::Config;
 use tidepool_testbed::{Postgres, repository};
 
-use crate::start;
+use crate::{TIDEPOOL, start};
 
 /// Runs the parts at once, each with its own connections and schema, spread over two nodes.
 fn compare<T: Sync>(
@@ -94,6 +94,13 @@ fn generated_queries_get_postgresqls_answers_from_workers() {
     compare_with(Postgres::start(), &parts, forced, |pair, &(subject, _, seed)| {
         pair.run_generated(subject, 800, seed)
     });
+}
+
+#[test]
+fn a_write_does_the_same_at_any_size_with_or_without_workers_and_beside_ddl() {
+    let cells = Cell::part(1);
+    let report = run_cross(TIDEPOOL.as_ref(), &cells, 4, |_| ()).unwrap();
+    assert!(report.differences.is_empty() && report.statements == cells.len(), "{report}");
 }
 
 #[test]
