@@ -110,3 +110,30 @@ fn a_long_copy_may_bring_a_parent_last() {
     (0..1400).rev().for_each(|id| _ = writeln!(writer, "{id}\t0\t{id:010000}"));
     assert_eq!(writer.finish().unwrap(), 1400);
 }
+
+#[test]
+fn ddl_that_waits_for_a_copy_does_not_fail_it() {
+    let cluster = start("--nodes 2 --threads 1");
+    let [mut batch, mut admin, mut watcher] = [0, 1, 1].map(|node| cluster.connect(node));
+    for (parent, lines, outcome) in [
+        ("entries", "1\t2\n2\t2\n", Ok(2)),
+        ("accounts", "1\t2\n", Err("23503".to_owned())),
+        ("accounts", "7\t7\n", Err("23505".to_owned())),
+    ] {
+        let schema = format!(
+            "DROP TABLE IF EXISTS accounts, entries; CREATE TABLE accounts (id int PRIMARY KEY);
+             CREATE TABLE entries (id int PRIMARY KEY, parent int REFERENCES {parent});
+             INSERT INTO accounts VALUES (7); INSERT INTO entries VALUES (7, 7)"
+        );
+        rows(&mut admin, &schema);
+        let mut writer = batch.copy_in("COPY entries FROM STDIN").unwrap();
+        writer.write_all(lines.as_bytes()).unwrap();
+        let written = thread::scope(|scope| {
+            scope.spawn(|| rows(&mut admin, "CREATE INDEX ON entries (parent)"));
+            let blocked = format!("{WAITING} AND pg_blocking_pids(pid) <> '{{}}'");
+            eventually("the DDL waits", || rows(&mut watcher, &blocked) == ["1"]);
+            writer.finish()
+        });
+        assert_eq!(written.map_err(|it| it.code().unwrap().code().to_owned()), outcome);
+    }
+}

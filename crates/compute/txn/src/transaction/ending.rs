@@ -41,11 +41,16 @@ impl Transaction {
 
     /// Like [`Self::commit`], for a load that has made its own writes and claims, which spares
     /// them the buffer. The transaction must have written nothing else.
-    pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<()> {
+    ///
+    /// Says whether the claims held. If not, it is still open, and has its table locks.
+    pub async fn commit_load(&self, writes: Vec<Write>, required: Vec<RowKey>) -> Result<bool> {
         assert_eq!(self.written_bytes(), 0);
         let leaves_locks = !required.is_empty() || self.state().leaves_locks();
-        let commit = Commit { writes, required, ..Commit::default() };
-        self.send_commit(Ok(Some(commit)), leaves_locks).await
+        let commit = Commit { writes, required, is_tentative: true, ..Commit::default() };
+        match self.explain_refusal(self.request(Request::Commit(commit)).await) {
+            Err(EngineError::Rerun) if self.failure().is_none() => Ok(false),
+            outcome => self.conclude(outcome, leaves_locks).await.map(|()| true),
+        }
     }
 
     async fn send_commit(&self, commit: Result<Option<Commit>>, leaves_locks: bool) -> Result<()> {
@@ -54,6 +59,10 @@ impl Transaction {
             Ok(None) => Ok(Reply::Committed),
             Err(error) => Err(error),
         };
+        self.conclude(outcome, leaves_locks).await
+    }
+
+    async fn conclude(&self, outcome: Result<Reply>, leaves_locks: bool) -> Result<()> {
         if outcome == Ok(Reply::Committed) {
             self.state().attempt.staging = Staging::None;
         }

@@ -299,7 +299,8 @@ impl Loader {
             return self.write_with_locks(ddl).await.map(|()| Loaded { rows, has_committed });
         }
         match self.commit_without_locks(ddl).await {
-            // Nothing was committed. Locks will tell which row is at fault, if one still is.
+            Ok(true) => return Ok(Loaded { rows, has_committed }),
+            Ok(false) => {}
             Err(error)
                 if matches!(error.engine, Some(EngineError::Rerun | EngineError::Recovery)) =>
             {
@@ -307,11 +308,12 @@ impl Loader {
                 ddl.transaction = transaction.begin_separate()?;
                 ddl.transaction.set_awaited(transaction.take_awaited()).await?;
                 self.enter_again(ddl).await?;
-                self.write_with_locks(ddl).await?;
-                ddl.transaction.commit().await?;
             }
-            outcome => outcome?,
+            Err(error) => return Err(error),
         }
+        // Nothing was committed. Locks will tell which row is at fault, if one still is.
+        self.write_with_locks(ddl).await?;
+        ddl.transaction.commit().await?;
         Ok(Loaded { rows, has_committed })
     }
 
@@ -343,8 +345,8 @@ impl Loader {
         Ok(self.table.clone())
     }
 
-    /// The commit claims the keys itself, and a run of new ones as a whole.
-    async fn commit_without_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<()> {
+    /// The commit claims the keys itself, and a run of new ones as a whole. Says whether it could.
+    async fn commit_without_locks(&mut self, ddl: &mut Ddl<'_>) -> Result<bool> {
         let table = self.prepare_to_write(ddl).await?;
         let mut writes = Vec::with_capacity(self.rows as usize * self.runs.0.len());
         for (tree, run) in table.trees().zip(&self.runs.0) {
@@ -361,7 +363,7 @@ impl Loader {
         for key in checked_keys(ddl, &table) {
             // A parent in the same table may be among the new rows.
             if key.parent == table.id {
-                return Err(EngineError::Rerun.into());
+                return Ok(false);
             }
             let mut parents = Parents::new(&table, key, ddl.table(key.parent)?);
             for (_, row) in self.runs.0[0].sorted() {
