@@ -34,7 +34,7 @@ impl Pending {
         Intent::decode(&self.encoded)
     }
 
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         size_of::<Pending>() + self.encoded.len()
     }
 }

@@ -14,6 +14,8 @@ use crate::pool::{Owned, Pool, Writing};
 use crate::site::Site;
 
 const MAX_WRITES_IN_FLIGHT: usize = 2048;
+/// Or an eighth of the cache, if that is more. A write has a copy of its page for each store, beside the cache.
+const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
 /// Bounds the pause that one step of upkeep can cause, to a few milliseconds.
 const MAX_WRITES_PER_UPKEEP: usize = 640;
 /// A page whose rows have all changed takes as long as many others.
@@ -68,7 +70,7 @@ impl Pool {
         self.checkpoints.rota.begin_step(site.now, &site.config, self.checkpoints.is_hurried);
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
-            && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
+            && self.has_room_to_write(site)
             && let batch = self.checkpoints.rota.take_due()
             && !batch.is_empty()
         {
@@ -78,7 +80,7 @@ impl Pool {
                 let is_free = owned.writing.is_none() && owned.departing_to.is_none();
                 if owned.contents.unsaved.is_none_or(|unsaved| unsaved.due != due) {
                     continue;
-                } else if is_free && self.make_fit(site, index) {
+                } else if is_free && self.has_room_for_bytes(site) && self.make_fit(site, index) {
                     let loose = |leaf: &Leaf| leaf.loose_bytes() + leaf.intents().memory_bytes();
                     written += 1 + self.owned[index].contents.page.leaf().map_or(0, loose)
                         / LOOSE_BYTES_PER_WRITE;
@@ -92,11 +94,21 @@ impl Pool {
     }
 
     pub fn write_if_there_is_room(&mut self, site: &mut Site, index: usize) {
-        if self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
+        if self.has_room_to_write(site)
             && self.make_fit(site, index)
         {
             self.write(site, index);
         }
+    }
+
+    fn has_room_to_write(&self, site: &Site) -> bool {
+        self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT && self.has_room_for_bytes(site)
+    }
+
+    /// Pages of the usual size are bounded by their number alone.
+    fn has_room_for_bytes(&self, site: &Site) -> bool {
+        let usual_bytes = self.checkpoints.writes_in_flight.len() * site.config.page_bytes;
+        self.checkpoints.bytes_in_flight < usual_bytes + MAX_BYTES_IN_FLIGHT.max(site.config.cache_bytes / 8)
     }
 
     pub fn is_oversized(&self, site: &Site, index: usize) -> bool {
@@ -171,14 +183,14 @@ impl Pool {
         };
         *count += 1;
         site.counters.page_bytes_written += bytes.len() as u64;
-        self.checkpoints.writes_in_flight.insert(page, bytes.len());
+        self.checkpoints.begin_write(page, bytes.len());
         site.outbox.storage.push_back(StorageCommand::WritePage { page, version, write });
     }
 
     /// The image also takes the changes made since the delta. Their mark stays held, which costs
     /// one empty delta later and is simpler than being exact.
     pub fn handle_page_needs_image(&mut self, site: &mut Site, id: PageId) {
-        self.checkpoints.writes_in_flight.remove(&id);
+        self.checkpoints.end_write(id);
         let index = self.owned.get_index_of(&id).expect("a page being written stays put");
         if !self.put_off_image(index) {
             self.write_image(site, index);

@@ -130,6 +130,11 @@ impl PageCache {
                 outbox.answer(caller, Outcome::TooLate(since));
             }
             Action::Lock { ref key, ref want, .. }
+                if let Some(bytes) = want.excess(key, leaf(page)) =>
+            {
+                outbox.answer(caller, Outcome::Large(bytes));
+            }
+            Action::Lock { ref key, ref want, .. }
                 if want.outwaits_ended || reads_beside_writers(key, want, page, locks) =>
             {
                 admitted = locks.admit_read(operation, outbox);

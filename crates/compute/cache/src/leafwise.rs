@@ -35,7 +35,7 @@ pub(crate) fn lock_many(
             principal: want.principal,
             ..Holder::of(caller.transaction, ticket_at(rows.len()), want.mode)
         };
-        if has_no_intent && locks.take_if_free(&key, holder) {
+        if has_no_intent && want.excess(&key, leaf).is_none() && locks.take_if_free(&key, holder) {
             let found = committed(&key, leaf);
             bytes += found.row.as_ref().map_or(0, |row| row.len());
             rows.push(Some(found));

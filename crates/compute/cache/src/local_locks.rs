@@ -102,7 +102,8 @@ impl PageCache {
         let page = PageId { tree: *tree, number };
         // A sibling's copy won't do, since this shard would not hear of its revocation.
         let copy = self.pool.copies.get(&page).filter(|_| !self.pool.owned.contains_key(&page))?;
-        let (Some(row), changed) = copy.page.leaf()?.newest(key) else { return None };
+        let leaf = copy.page.leaf().filter(|leaf| want.excess(key, leaf).is_none())?;
+        let (Some(row), changed) = leaf.newest(key) else { return None };
         copy.note_use();
         let fetched = want
             .premise

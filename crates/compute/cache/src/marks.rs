@@ -25,10 +25,20 @@ pub struct Checkpoints {
     pub rota: Rota,
     /// Each with its size.
     pub writes_in_flight: FxHashMap<PageId, usize>,
+    pub bytes_in_flight: usize,
     pub tidying_hand: usize,
 }
 
 impl Checkpoints {
+    pub fn begin_write(&mut self, page: PageId, bytes: usize) {
+        self.bytes_in_flight += bytes;
+        self.bytes_in_flight -= self.writes_in_flight.insert(page, bytes).unwrap_or(0);
+    }
+
+    pub fn end_write(&mut self, page: PageId) {
+        self.bytes_in_flight -= self.writes_in_flight.remove(&page).unwrap_or(0);
+    }
+
     pub fn set_horizon(&mut self, watermark: Timestamp, horizon: Horizon, is_hurried: bool) {
         self.watermark = self.watermark.max(watermark);
         self.horizon = Some(horizon);

@@ -478,6 +478,8 @@ pub struct Want {
     pub handover: Handover,
     /// It first waits for the releases of those holders that have ended, or whose commits are being logged.
     pub outwaits_ended: bool,
+    /// Rather than bring a wider row, it is answered with [`Outcome::Large`].
+    pub most_bytes: Option<u32>,
 }
 
 /// An exclusive reservation's part in a handover (`compute/node/src/transactions/handover.rs`).
@@ -503,7 +505,16 @@ impl Want {
             incumbent_at: None,
             handover: Handover::None,
             outwaits_ended: false,
+            most_bytes: None,
         }
+    }
+
+    /// The size of what the lock would bring, if that is more than its asker has room for.
+    pub fn excess(&self, key: &[u8], leaf: &tidepool_btree::Leaf) -> Option<usize> {
+        let most = self.most_bytes? as usize;
+        let own = leaf.intents().at(key).iter().filter(|it| Some(it.writer) == self.writer);
+        let row_bytes = leaf.newest(key).0.map_or(0, |row| row.len());
+        Some(row_bytes + own.map(|it| it.memory_bytes()).sum::<usize>()).filter(|&it| it > most)
     }
 
     /// A delegate's claim that a key is free is then refused, whatever the intent says.

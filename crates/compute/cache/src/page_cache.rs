@@ -237,7 +237,7 @@ impl PageCache {
     }
 
     fn handle_page_written(&mut self, id: PageId) {
-        self.pool.checkpoints.writes_in_flight.remove(&id);
+        self.pool.checkpoints.end_write(id);
         let Some((index, _, owned)) = self.pool.owned.get_full_mut(&id) else {
             return match self.loads.handle_written(&mut self.site, &mut self.pool, id) {
                 Some(waiting) => self.dispatch_all(waiting),

@@ -97,6 +97,7 @@ pub enum Request {
     Attach(Arc<[u8]>),
     /// Locks keys, present or absent, and returns their newest committed rows. It takes them in
     /// parallel, but never waits for one while holding a later one that it took itself.
+    /// It is refused if it is for several rows of a table that are too wide to bring at once.
     Lock {
         rows: Vec<RowKey>,
         mode: LockMode,

@@ -189,10 +189,8 @@ impl Errand {
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<Vec<Option<tidepool_txn::LockedRow>>> {
-        match self.request(Request::Lock { rows, mode, wait }).await? {
-            Reply::Locked(rows) => Ok(rows),
-            other => unreachable!("a lock was answered with {other:?}"),
-        }
+        let ask = async |rows| self.request(Request::Lock { rows, mode, wait }).await;
+        tidepool_txn::lock_at_any_width(rows, ask, |answer| answer).await
     }
 
     /// Says whether it has got all. If not, it has got none.

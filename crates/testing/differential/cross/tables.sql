@@ -126,7 +126,7 @@ CREATE POLICY own ON t USING (id <> 2 * {rows} - 2 AND amount > 0 AND current_se
 GRANT ALL ON SCHEMA {schema} TO clerk;
 GRANT ALL ON ALL TABLES IN SCHEMA {schema} TO clerk;
 
-== view | keyed -copy -merge -build -ddl -truncate
+== view | keyed -copy -merge -upsert -build -ddl -truncate
 CREATE TABLE base ({columns}, PRIMARY KEY (id));
 CREATE VIEW t AS SELECT * FROM base WHERE amount > 0 WITH CHECK OPTION;
 

@@ -16,14 +16,14 @@ INSERT INTO t SELECT CASE i WHEN {rows} THEN 1 ELSE id END, account, amount, not
 == insert of a bad last row
 INSERT INTO t SELECT id, CASE i WHEN {rows} THEN -1 ELSE account END, CASE i WHEN {rows} THEN -1 ELSE amount END, note FROM source;
 
-== insert that skips conflicts | +keyed gaps
+== insert that skips conflicts | +keyed gaps upsert
 INSERT INTO t SELECT i - i % 3 / 2, account, amount, note FROM source ON CONFLICT DO NOTHING RETURNING id;
 
-== upsert | +keyed gaps
+== upsert | +keyed gaps upsert
 INSERT INTO t SELECT i, account, amount, note FROM source
 ON CONFLICT (id) DO UPDATE SET amount = t.amount + excluded.amount WHERE t.account % 5 > 0;
 
-== upsert of one row twice | +keyed gaps
+== upsert of one row twice | +keyed gaps upsert
 INSERT INTO t SELECT CASE i WHEN {rows} THEN 2 ELSE i END, 1, amount, note FROM source ON CONFLICT (id) DO UPDATE SET amount = 7;
 
 == copy | copy load

@@ -1,6 +1,6 @@
 //! Statements on many rows, each so wide that a few hundred are more than a transaction can keep.
 
-use tidepool_testbed::rows;
+use tidepool_testbed::{rows, succeed};
 
 use crate::start;
 
@@ -38,4 +38,30 @@ fn a_foreign_key_locks_all_of_its_parents_however_wide() {
     inserter.batch_execute(schema).unwrap();
     inserter.batch_execute("BEGIN; INSERT INTO notes SELECT generate_series(0, 9)").unwrap();
     assert_eq!(rows(&mut other, "SELECT id FROM documents FOR UPDATE SKIP LOCKED"), [""; 0]);
+}
+
+/// The rows have 400 MB or more, and the node 300 MiB.
+fn lock_under_a_tight_limit(row_bytes: &[usize]) {
+    let cluster = start("--nodes 1 --threads 1");
+    let mut client = cluster.connect(0);
+    rows(&mut client, "CREATE TABLE documents (id int PRIMARY KEY, body text)");
+    for (id, bytes) in row_bytes.iter().enumerate() {
+        rows(&mut client, &format!("INSERT INTO documents VALUES ({id}, repeat('x', {bytes}))"));
+    }
+    drop(client);
+    cluster.down();
+    succeed(cluster.tidepool(&["up"]).env("TIDEPOOL_MEMORY_MIB", "300"));
+    let ids = Vec::from_iter((0..row_bytes.len()).map(|id| id.to_string()));
+    let lock = format!("SELECT id FROM documents WHERE id IN ({}) FOR UPDATE", ids.join(", "));
+    assert_eq!(rows(&mut cluster.connect(0), &lock), ids);
+}
+
+#[test]
+fn a_list_of_wide_rows_is_locked_within_the_nodes_memory() {
+    lock_under_a_tight_limit(&[2_000_000; 200]);
+}
+
+#[test]
+fn wide_rows_that_follow_narrow_ones_are_locked_within_the_nodes_memory() {
+    lock_under_a_tight_limit(&[&[10; 40][..], &[2_000_000; 200]].concat());
 }

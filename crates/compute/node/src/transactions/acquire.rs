@@ -13,7 +13,7 @@
 use std::mem::discriminant;
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, Timestamp, TransactionId, mark, planted};
+use tidepool_base::{Increment, Moment, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
@@ -32,6 +32,8 @@ use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
 /// See [`Want::is_bulk`].
 const LEAST_BULK_LOCKS: usize = 256;
+/// What the rows of one request's locks may come to. Each has an equal share.
+const MOST_FETCHED_BYTES: usize = 32 << 20;
 const MAX_WITHDRAWALS: u32 = 6;
 /// After a wait, waves start small again: a wave may be mostly given back.
 const WAVE_AFTER_WAIT: usize = 16;
@@ -105,6 +107,12 @@ impl Item {
         self.state = State::Granted { grant, location, fetched };
     }
 
+    fn fetches_a_tables_row(&self) -> bool {
+        let premise = &self.want.premise;
+        self.row.tree >= TreeId::FIRST_UNRESERVED
+            && (premise.is_for_reading() || matches!(premise, Premise::FetchUnlessTaken | Premise::Peek))
+    }
+
     pub fn is_blind(&self) -> bool {
         self.want.is_blind() && !self.is_mark
     }
@@ -155,7 +163,11 @@ impl Acquisition {
     pub fn new(purpose: Purpose, mut items: Vec<Item>, policy: WaitPolicy) -> Acquisition {
         let rows = items.iter().map(|it| it.gap.as_ref().map_or(1, Range::len));
         let is_bulk = rows.sum::<usize>() >= LEAST_BULK_LOCKS;
+        let fetches = items.iter().filter(|it| it.fetches_a_tables_row()).count();
         for item in &mut items {
+            if fetches > 1 && item.fetches_a_tables_row() {
+                item.want.most_bytes = Some((MOST_FETCHED_BYTES / fetches) as u32);
+            }
             item.want.is_bulk = is_bulk;
             if !item.is_waived() {
                 item.state = State::Unasked;
@@ -705,7 +717,7 @@ impl Transaction {
                 State::Unasked
             }
             Outcome::Released => State::Unasked,
-            Outcome::Refused => {
+            Outcome::Refused | Outcome::Large(_) => {
                 acquisition.stop.get_or_insert(Ok(Reply::Refused));
                 State::Unasked
             }

@@ -31,6 +31,15 @@ pub struct Locked {
     pub lock: LockUse,
 }
 
+/// What one request has got of the locks that it asked for.
+#[derive(PartialEq, Eq)]
+enum Grant {
+    All,
+    NotAll,
+    /// None, since their rows would take too much memory. A single lock is never refused so.
+    TooWide,
+}
+
 /// What comes after the assumptions are settled.
 #[derive(PartialEq, Eq)]
 pub(super) enum Sequel {
@@ -80,7 +89,7 @@ impl Transaction {
     /// Locks many keys, in one round trip.
     pub async fn lock_all(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
         if self.prepare_to_lock(rows, mode).await? {
-            self.lock_many(rows, mode, WaitPolicy::Wait, &mut Vec::new()).await?;
+            self.lock_slots(&self.slots_to_lock(rows, mode)?, mode, WaitPolicy::Wait).await?;
         }
         self.rely_on_locks(rows, mode);
         Ok(())
@@ -122,10 +131,18 @@ impl Transaction {
         let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
         while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
             let (pace, seen) = (self.state().locking_pace(tree), fresh.len());
-            let run;
-            (run, rows) = rows.split_at(pace.min(rows.len()));
-            if !self.lock_many(run, mode, wait, &mut fresh).await? && wait != WaitPolicy::Skip {
-                break;
+            let (run, rest) = rows.split_at(pace.min(rows.len()));
+            let positions = self.slots_to_lock(run, mode)?;
+            let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
+            fresh.extend(positions.iter().copied().filter(was_free));
+            match self.lock_at_once(&positions, mode, wait).await? {
+                Grant::TooWide => {
+                    fresh.truncate(seen);
+                    self.state().locking_paces.insert(tree, run.len().div_ceil(GROWTH_OF_LOCKS_AHEAD));
+                    continue;
+                }
+                Grant::NotAll if wait != WaitPolicy::Skip => break,
+                Grant::All | Grant::NotAll => rows = rest,
             }
             let state = &mut *self.state();
             let bytes_of = |&position: &usize| state.buffer.slots()[position].held_bytes();
@@ -153,14 +170,8 @@ impl Transaction {
         Ok(true)
     }
 
-    /// Adds the positions of the slots that were blank before to `fresh`. Returns whether none was skipped.
-    async fn lock_many(
-        &self,
-        rows: &[RowKey],
-        mode: LockMode,
-        wait: WaitPolicy,
-        fresh: &mut Vec<usize>,
-    ) -> Result<bool> {
+    /// The positions of those that lack the lock, each once.
+    fn slots_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<Vec<usize>> {
         let mut positions = Vec::with_capacity(rows.len());
         for row in rows {
             let mut state = self.usable_state()?;
@@ -173,9 +184,7 @@ impl Transaction {
             let mut seen = std::collections::BTreeSet::new();
             positions.retain(|position| seen.insert(*position));
         }
-        let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
-        fresh.extend(positions.iter().copied().filter(was_free));
-        self.lock_slots(&positions, mode, wait).await
+        Ok(positions)
     }
 
     /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the
@@ -467,8 +476,19 @@ impl Transaction {
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<bool> {
+        let (mut rest, mut count, mut all_locked) = (positions, positions.len(), true);
+        while !rest.is_empty() {
+            match self.lock_at_once(&rest[..count], mode, wait).await? {
+                Grant::TooWide => count = 1,
+                grant => (rest, all_locked) = (&rest[count..], all_locked && grant == Grant::All),
+            }
+        }
+        Ok(all_locked)
+    }
+
+    async fn lock_at_once(&self, positions: &[usize], mode: LockMode, wait: WaitPolicy) -> Result<Grant> {
         if positions.is_empty() {
-            return Ok(true);
+            return Ok(Grant::All);
         }
         let rows: Vec<_> = {
             let mut state = self.usable_state()?;
@@ -483,21 +503,22 @@ impl Transaction {
         }
         let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
             Reply::Locked(answers) => answers,
-            Reply::Refused => return Ok(false),
+            Reply::Refused if wait == WaitPolicy::UnlessTaken || positions.len() == 1 => return Ok(Grant::NotAll),
+            Reply::Refused => return Ok(Grant::TooWide),
             reply => unreachable!("{reply:?} to a lock"),
         };
         assert_eq!(answers.len(), positions.len());
-        let mut all_locked = true;
+        let mut grant = Grant::All;
         for (&position, answer) in positions.iter().zip(answers) {
             let Some(locked) = answer else {
-                all_locked = false;
+                grant = Grant::NotAll;
                 continue;
             };
             if !self.state().record_lock(position, mode, locked) {
                 return Err(self.fail(EngineError::Rerun));
             }
         }
-        Ok(all_locked)
+        Ok(grant)
     }
 
     /// A stronger lock usually stands in for a foreign key's check that was only assumed. But if a

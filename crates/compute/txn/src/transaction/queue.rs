@@ -5,6 +5,23 @@ use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId};
 use super::{Isolation, Locked, Result, View};
 use crate::{EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
+/// Has `ask` make a [`Request::Lock`] of the rows, or one of each if they are too wide for that. It `keep`s a part of each answer.
+pub async fn lock_at_any_width<T, E>(
+    rows: Vec<RowKey>,
+    ask: impl AsyncFn(Vec<RowKey>) -> std::result::Result<Reply, E>,
+    keep: impl Fn(Option<LockedRow>) -> T,
+) -> std::result::Result<Vec<T>, E> {
+    let (mut kept, mut count) = (Vec::with_capacity(rows.len()), rows.len());
+    while kept.len() < rows.len() {
+        match ask(rows[kept.len()..][..count].to_vec()).await? {
+            Reply::Locked(answers) => kept.extend(answers.into_iter().map(&keep)),
+            Reply::Refused if count > 1 => count = 1,
+            reply => unreachable!("{reply:?} to a lock"),
+        }
+    }
+    Ok(kept)
+}
+
 impl View {
     /// [`Self::lock`], where the client will learn that the key was busy. A transaction's locks end together, so one
     /// whose release is only on its way does not count.
@@ -26,15 +43,10 @@ impl View {
         Box::pin(self.lock(row, mode, wait)).await
     }
 
-    async fn probe(&self, rows: Vec<RowKey>, mode: LockMode) -> Result<Vec<Option<LockedRow>>> {
-        match self
-            .transaction()
-            .request(Request::Lock { rows, mode, wait: WaitPolicy::Probe })
-            .await?
-        {
-            Reply::Locked(answers) => Ok(answers),
-            reply => unreachable!("{reply:?} to a lock"),
-        }
+    /// For each key that is free, whether it has a row.
+    async fn probe(&self, rows: Vec<RowKey>, mode: LockMode) -> Result<Vec<Option<bool>>> {
+        let ask = async |rows| self.transaction().request(Request::Lock { rows, mode, wait: WaitPolicy::Probe }).await;
+        lock_at_any_width(rows, ask, |found| found.map(|it| it.row.is_some())).await
     }
 
     /// Whether [`Self::lock_first`] sees all that this view could: the newest rows, and none of the
@@ -102,7 +114,7 @@ impl View {
         Ok(answers
             .into_iter()
             .zip(is_own)
-            .map(|(answer, is_own)| is_own || answer.is_some_and(|it| it.row.is_some()))
+            .map(|(answer, is_own)| is_own || answer == Some(true))
             .collect())
     }
 }

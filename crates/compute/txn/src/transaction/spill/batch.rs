@@ -12,7 +12,7 @@ use tidepool_base::{Change, TransactionId};
 
 use super::super::Result;
 use super::super::buffer::Evicted;
-use super::BATCH_BYTES;
+use super::{BATCH_BYTES, BYTES_IN_FLIGHT};
 use super::notes::Notes;
 use crate::intent::{Intent, WriterId};
 use crate::{Engine, EngineError, LockMode, Premise, Reply, Request, RowKey, Write};
@@ -29,6 +29,8 @@ pub struct Batches {
 struct Batch {
     /// Hashes of its keys.
     keys: FxHashSet<u64>,
+    /// With the rows that it only locks, whose pages must be written again.
+    bytes: usize,
     /// It is sent only when all earlier ones have landed.
     waits: bool,
     /// It has a tree's first note, which no other intent in that tree may precede.
@@ -45,6 +47,16 @@ impl Batches {
 
     pub fn len(&self) -> usize {
         self.in_flight.len()
+    }
+
+    /// How many of the newest fit into [`BYTES_IN_FLIGHT`].
+    pub fn count_that_fit(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |batch: &&Batch| {
+            bytes += batch.bytes;
+            bytes <= BYTES_IN_FLIGHT
+        };
+        self.in_flight.iter().rev().take_while(fits).count()
     }
 
     /// How many follow the last one that may have any of these keys, if one may.
@@ -66,7 +78,7 @@ impl Batches {
                     || self.after_last_with(rows()).is_some();
                 let opens_tree = notes.append_to(writer, &mut writes);
                 let writes = std::mem::take(&mut writes);
-                self.in_flight.push_back(Batch { keys, waits, opens_tree, writes, carrier: None });
+                self.in_flight.push_back(Batch { keys, bytes, waits, opens_tree, writes, carrier: None });
                 (bytes, self.made) = (0, self.made + 1);
             }
         }
@@ -82,7 +94,7 @@ impl Batches {
                 writes.push(block);
             }
             let waits = self.in_flight.back().is_some_and(|last| last.opens_tree);
-            self.in_flight.push_back(Batch { keys, waits, opens_tree, writes, carrier: None });
+            self.in_flight.push_back(Batch { keys, bytes, waits, opens_tree, writes, carrier: None });
             self.made += 1;
         }
     }
@@ -90,8 +102,10 @@ impl Batches {
     /// Drops those that have landed, and sends those that may go. One that fails has lost locks, and so the writer has.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Result<()> {
         loop {
+            let mut bytes = 0;
             for (place, batch) in self.in_flight.iter_mut().enumerate() {
-                if batch.waits && place > 0 {
+                bytes += batch.bytes;
+                if (batch.waits || bytes > BYTES_IN_FLIGHT) && place > 0 {
                     break;
                 } else if batch.carrier.is_none() {
                     let (carrier, writes) =

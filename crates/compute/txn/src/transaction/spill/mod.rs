@@ -31,6 +31,8 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Between two runs of locks is the best time to spill. Elsewhere it waits for this many batches.
 const BATCHES_UNTIL_URGENT: usize = 8;
 const BATCHES_IN_FLIGHT: usize = 4;
+/// One wide row makes a batch far larger than it should be.
+const BYTES_IN_FLIGHT: usize = 8 << 20;
 /// Rather than wait its turn, a small batch may grow by this much.
 const SLACK_BYTES: usize = 16 << 10;
 /// What foreign keys' locks may add to a transaction's memory. As intents they have each parent's page written, and keep it from being copied.
@@ -124,6 +126,8 @@ impl Transaction {
         } else {
             self.wait_for_batches(BATCHES_IN_FLIGHT - 1).await?;
             self.send_batches()?;
+            let fitting = self.state().spill.as_ref().map_or(0, |it| it.batches.count_that_fit());
+            self.wait_for_batches(fitting).await?;
         }
         let state = &mut *self.state();
         let (kept, batch) = (state.buffer.burden(), BATCH_BYTES.min(state.allowance.memory_bytes));
