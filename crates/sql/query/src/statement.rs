@@ -285,6 +285,13 @@ impl Plan {
         self.needs.hides_rows
     }
 
+    /// Whether it, or a query of its WITH, is an INSERT, UPDATE, DELETE or MERGE.
+    pub fn changes_rows(&self) -> bool {
+        let mut found = false;
+        self.program.for_each(&mut |node| found |= matches!(node.kind, crate::node::Kind::Modify(_)));
+        found
+    }
+
     /// Whether it writes or locks rows itself.
     pub fn writes(&self) -> bool {
         self.needs.writes

@@ -92,6 +92,19 @@ fn every_operator_gives_the_serial_answer_from_workers() {
     );
     assert_eq!(rows(&mut client, "SELECT count(*) FROM moves"), odd);
     assert_eq!(sqlstate(&mut client, total), "42501");
+
+    let [holder, watcher] = &mut [0, 1].map(|node| cluster.connect(node));
+    let gate = "CREATE TABLE gate AS SELECT true AS is_open; GRANT SELECT ON gate TO clerk;
+        CREATE FUNCTION passes(id int) RETURNS bool LANGUAGE plpgsql STABLE PARALLEL SAFE
+        AS 'BEGIN RETURN (SELECT is_open FROM gate); END';
+        CREATE POLICY gated ON moves AS RESTRICTIVE USING (id % 97 > 0 OR passes(id))";
+    rows(holder, gate);
+    rows(holder, "BEGIN; LOCK gate");
+    let report = thread::spawn(move || rows(&mut client, "SELECT count(*) FROM moves"));
+    let waiting = "SELECT FROM pg_locks WHERE NOT granted";
+    eventually("several workers apply the policy", || rows(watcher, waiting).len() > 1);
+    rows(holder, "COMMIT");
+    assert_eq!(report.join().unwrap(), odd);
 }
 
 #[test]

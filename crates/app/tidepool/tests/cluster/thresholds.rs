@@ -113,3 +113,26 @@ fn a_long_copy_does_what_a_short_one_would() {
     });
     assert_eq!(outcomes, [Ok(500), Ok(500)]);
 }
+
+#[test]
+fn the_first_row_at_fault_gives_the_error() {
+    let cluster = start("--nodes 1 --threads 2");
+    let client = &mut cluster.connect(0);
+    rows(client, "CREATE TABLE fees (id int PRIMARY KEY, share int CHECK (share <> 7))");
+    for last in [4, 100, 257, 258, 3000] {
+        let insert = |row| format!("INSERT INTO fees SELECT {row} FROM generate_series({last}, 0, -1) n");
+        assert_eq!(sqlstate(client, &insert("greatest(n, 2), 1 / n")), "23505", "{last}");
+        assert_eq!(sqlstate(client, &insert("n, 7 / n")), "23514", "{last}");
+        assert_eq!(sqlstate(client, &insert("n, 1 / n")), "22012", "{last}");
+    }
+    assert_eq!(rows(client, "SELECT count(*) FROM fees"), ["0"]);
+}
+
+/// Its changes would depend on whether its rows are fetched.
+#[test]
+fn a_cursor_may_not_write() {
+    let cluster = start("--nodes 1");
+    let declare = "BEGIN; CREATE TABLE fees (id int);
+                   DECLARE gone CURSOR FOR WITH it AS (DELETE FROM fees RETURNING id) TABLE it";
+    assert_eq!(sqlstate(&mut cluster.connect(0), declare), "0A000");
+}

@@ -174,7 +174,9 @@ impl Binder<'_> {
         read.retain(|slot| !self.partly_set.contains(slot) || self.named.contains(slot));
         aftermath.iter().for_each(|it| self.add_old_columns(&computed, it.old, &of, &mut read));
         let (catalog, view) = (self.catalog, self.level().target_view.as_ref());
-        let reads = view.map_or(read.iter().any(|&slot| of.contains(slot)), |view| view.is_read);
+        // `old.tableoid` reads no column, but only whether there is such a row.
+        let is_of_target = |&slot: &Slot| of.contains(slot) || aftermath.iter().any(|it| [it.old, it.is_kept].contains(&slot));
+        let reads = view.map_or(read.iter().any(is_of_target), |view| view.is_read);
         if reads {
             match view {
                 Some(view) => view.require_select(catalog)?,
@@ -480,12 +482,7 @@ impl Binder<'_> {
                         && columns().all(|it| it.is_some_and(|at| index.reads.contains(&at)))
             })
         };
-        if table.indexes.iter().any(|index| index.deferrable.is_some() && is_named(index)) {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
-            );
-        }
+        refuse_deferrable(table.indexes.iter().filter(|index| is_named(index)))?;
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
             Some(infer) => {
@@ -504,10 +501,7 @@ impl Binder<'_> {
                 SYNTAX_ERROR,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name"
             ),
-            None if !table.exclusions.is_empty() => {
-                return Err(SqlError::unsupported("ON CONFLICT with an exclusion constraint"));
-            }
-            None => unique_indexes(table).collect(),
+            None => all_arbiters(table)?,
         };
         let is_inferred = clause.infer.is_some();
         if !updates {
@@ -637,6 +631,25 @@ impl Binder<'_> {
         }
         Ok(arbiters)
     }
+}
+
+/// For an ON CONFLICT that names none.
+pub fn all_arbiters(table: &Arc<Table>) -> Result<Vec<Option<usize>>> {
+    refuse_deferrable(&table.indexes)?;
+    if !table.exclusions.is_empty() {
+        return Err(SqlError::unsupported("ON CONFLICT with an exclusion constraint"));
+    }
+    Ok(unique_indexes(table).collect())
+}
+
+fn refuse_deferrable<'i>(arbiters: impl IntoIterator<Item = &'i tidepool_catalog::Index>) -> Result<()> {
+    if arbiters.into_iter().any(|index| index.deferrable.is_some()) {
+        bail!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+        );
+    }
+    Ok(())
 }
 
 /// `None` is the primary key.

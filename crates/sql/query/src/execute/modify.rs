@@ -41,6 +41,8 @@ pub struct Writing<'p> {
     ahead: Vec<Value>,
     /// The numbers of those that are still to be inserted.
     pending: std::ops::Range<usize>,
+    /// Why the row after them could not be made. Their own errors come first.
+    failure: Option<tidepool_types::SqlError>,
     /// Those before this one are whole, and have had their keys locked ahead.
     ready_until: usize,
     /// The columns that the others still lack: see [`Modify::draws_in_turn`].
@@ -121,6 +123,7 @@ impl<'p> Writing<'p> {
             row: vec![Value::Null; modify.of.table.columns.len()],
             ahead: Vec::new(),
             pending: 0..0,
+            failure: None,
             ready_until: 0,
             undrawn,
             single_turns: 0,
@@ -695,6 +698,9 @@ impl<'p> Operator<'p> for Writing<'p> {
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if let Some(error) = self.failure.take_if(|_| self.stage == Stage::Reading) {
+            return Err(error.into());
+        }
         if self.rows_until_review == 0 && self.stage == Stage::Reading {
             self.review(run, host);
         }
@@ -707,7 +713,10 @@ impl<'p> Operator<'p> for Writing<'p> {
                 return Ok(true);
             }
             (Stage::Reading, Action::Insert { values, .. }) => {
-                self.gather(values, run, host)?;
+                match self.gather(values, run, host) {
+                    Err(Halt::Failed(error)) if !self.pending.is_empty() && error.engine.is_none() => self.failure = Some(error),
+                    outcome => outcome?,
+                }
                 if !self.pending.is_empty() {
                     self.stage = Stage::Writing;
                 }
@@ -731,6 +740,7 @@ impl<'p> Operator<'p> for Writing<'p> {
         blank(&mut self.row);
         recycle(&mut self.ahead);
         (self.pending, self.ready_until, self.single_turns) = (0..0, 0, 0);
+        self.failure = None;
         if self.scale == Scale::Large {
             self.scale = Scale::Unknown;
         }

@@ -148,7 +148,7 @@ impl TableWriter {
         if !self.is_routing() {
             return Ok(named.into());
         } else if !conflict.is_inferred {
-            return Ok(crate::bind::unique_indexes(&self.layout.table).collect());
+            return Ok(crate::bind::all_arbiters(&self.layout.table)?.into());
         }
         let local = |arbiter: &Option<usize>| {
             let id =

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod connection;
+mod duties;
 mod equivalence;
 mod fragments;
 mod limits;
