@@ -70,7 +70,7 @@ impl Pool {
         self.checkpoints.rota.begin_step(site.now, &site.config, self.checkpoints.is_hurried);
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
-            && self.has_room_to_write(site)
+            && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT && self.has_room_for_bytes(site)
             && let batch = self.checkpoints.rota.take_due()
             && !batch.is_empty()
         {
@@ -94,19 +94,15 @@ impl Pool {
     }
 
     pub fn write_if_there_is_room(&mut self, site: &mut Site, index: usize) {
-        if self.has_room_to_write(site)
+        if self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
             && self.make_fit(site, index)
         {
             self.write(site, index);
         }
     }
 
-    fn has_room_to_write(&self, site: &Site) -> bool {
-        self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT && self.has_room_for_bytes(site)
-    }
-
-    /// Pages of the usual size are bounded by their number alone.
-    fn has_room_for_bytes(&self, site: &Site) -> bool {
+    /// For a write that no one awaits. Pages of the usual size are bounded by their number alone.
+    pub fn has_room_for_bytes(&self, site: &Site) -> bool {
         let usual_bytes = self.checkpoints.writes_in_flight.len() * site.config.page_bytes;
         self.checkpoints.bytes_in_flight < usual_bytes + MAX_BYTES_IN_FLIGHT.max(site.config.cache_bytes / 8)
     }

@@ -43,7 +43,7 @@ impl PageCache {
 
     fn hasten_writes(&mut self) {
         let in_flight = &self.pool.checkpoints.writes_in_flight;
-        let are_last = in_flight.values().sum::<usize>() <= LAST_BYTES;
+        let are_last = self.pool.checkpoints.bytes_in_flight <= LAST_BYTES;
         let urgency_of = |&page: &PageId| match self.is_write_awaited(page) {
             true => Some((page, Urgency::Awaited)),
             false => are_last.then_some((page, Urgency::FreesLogs)),

@@ -119,7 +119,7 @@ CREATE TABLE one PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 CREATE TABLE other PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 CREATE INDEX ON t (id);
 
-== policy | keyed clerk -copy -build
+== policy | keyed clerk -copy -merge -build
 CREATE TABLE t ({columns}, PRIMARY KEY (id));
 ALTER TABLE t ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON t USING (id <> 2 * {rows} - 2 AND amount > 0 AND current_setting('app.branch') = 'north');

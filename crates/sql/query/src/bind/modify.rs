@@ -653,7 +653,7 @@ fn refuse_deferrable<'i>(arbiters: impl IntoIterator<Item = &'i tidepool_catalog
 }
 
 /// `None` is the primary key.
-pub fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
+fn unique_indexes(table: &Arc<Table>) -> impl Iterator<Item = Option<usize>> {
     let others = table.indexes.iter().enumerate().filter(|(_, index)| index.unique && index.ready);
     table.primary_key.iter().map(|_| None).chain(others.map(|(position, _)| Some(position)))
 }
