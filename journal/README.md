@@ -207,6 +207,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [SQL in the simulator](sql-in-the-simulator.md)
 - [Running other people's test suites](applications.md)
 - [Finding wrong answers](comparing-with-postgresql.md)
+- [Crossing the features of a large write](cross-of-large-statements.md)
 - [Staying with one cluster](one-cluster.md)
 - [Taking a standby across a gap in the log](crossing-gaps.md)
 - [Doubts that are not settled](doubts.md)

@@ -39,7 +39,6 @@
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.
 - Under REPEATABLE READ, a foreign key's check passes after another unique column of the parent has changed. PostgreSQL gives 40001.
 - A failed INSERT of several rows leaves a larger gap in its sequence than in PostgreSQL.
-- FOR SHARE of 1.3 million rows had not ended after 150 s on a very busy machine. 150,000 rows took 14 s there.
 - On a node whose clock is 1 s behind, `pg_sleep_until(now() + '0.1 s')` slept 1.1 s once `now()` had been moved forward.
 - `ORDER BY id LIMIT 1 FOR UPDATE NOWAIT` refused a free row beside a shared increment of another.
 - A CACHE sequence draws ahead of an earlier statement's wait. An update of a deferrable UNIQUE key lets FOR KEY SHARE in.

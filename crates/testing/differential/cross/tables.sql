@@ -80,7 +80,8 @@ CREATE TRIGGER adjust BEFORE INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUT
 == trigger after | keyed
 CREATE TABLE t ({columns}, PRIMARY KEY (id));
 {old rows}
-CREATE FUNCTION see_last() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+-- Forced workers would be hired anew for each call.
+CREATE FUNCTION see_last() RETURNS trigger LANGUAGE plpgsql SET max_parallel_workers_per_gather = 0 AS $$ BEGIN
     INSERT INTO log SELECT TG_OP, coalesce(NEW.id, OLD.id), sum(amount) FROM t WHERE id IN (2 * {rows} - 1, 2 * {rows});
     RETURN NULL;
 END $$;
