@@ -52,12 +52,16 @@ pub struct Table {
 
 impl Client {
     pub fn connect(config: &Config) -> io::Result<Client> {
+        Client::with_patience(config, PATIENCE)
+    }
+
+    pub fn with_patience(config: &Config, patience: Duration) -> io::Result<Client> {
         let ([Host::Tcp(host)], &[port]) = (config.get_hosts(), config.get_ports()) else {
             return Err(io::Error::other("the address must have one host and one port"));
         };
         let socket = TcpStream::connect((host.as_str(), port))?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.set_read_timeout(Some(patience))?;
         let user = config.get_user().unwrap_or("tidepool");
         let login =
             Login::new(user, Some(config.get_password().unwrap_or_default()), Methods::Scram);

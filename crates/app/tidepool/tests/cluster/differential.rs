@@ -99,7 +99,7 @@ fn generated_queries_get_postgresqls_answers_from_workers() {
 #[test]
 fn a_write_does_the_same_at_any_size_with_or_without_workers_and_beside_ddl() {
     let cells = Cell::part(1);
-    let report = run_cross(TIDEPOOL.as_ref(), &cells, 4, |_| ()).unwrap();
+    let report = run_cross(TIDEPOOL.as_ref(), &cells, 6, |_| ()).unwrap();
     assert!(report.differences.is_empty() && report.statements == cells.len(), "{report}");
 }
 

@@ -362,11 +362,11 @@ impl<'p> Writing<'p> {
             return Ok(written);
         }
         if let Some(conflict) = conflict
+            && let arbiters = self.writer.arbiters(conflict)?
             && !(self.expects_no_conflict
                 && run.parts_tied_to_snapshot == 0
                 && self.writer.will_assume_free(host, &self.row).await)
         {
-            let arbiters = self.writer.arbiters(conflict)?;
             while let Some(found) = self.writer.find_conflict(host, &arbiters, &self.row).await? {
                 conflict.doubt.set(DOUBT_AFTER_CONFLICT);
                 if let Some(written) = Box::pin(self.resolve(conflict, found, run, host)).await? {

@@ -8,6 +8,7 @@ mod stage;
 
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::Duration;
 use std::{io, thread};
 
 use postgres::Config;
@@ -19,6 +20,8 @@ use self::stage::Stage;
 use crate::Report;
 use crate::client::{Answer, Client};
 
+/// Only to end a hang.
+const PATIENCE: Duration = Duration::from_secs(600);
 const CELLS_PER_CLUSTER: usize = 30;
 
 /// Plays the cells on clusters of `program`, so many at a time. `progress` is told of each cluster's cells.
@@ -60,7 +63,7 @@ fn rounds(cells: &[Cell]) -> Vec<Vec<Cell>> {
 }
 
 fn play(program: &Path, postgres: &Config, round: &[Cell], report: &mut Report) -> io::Result<()> {
-    let mut postgres = Client::connect(postgres)?;
+    let mut postgres = Client::with_patience(postgres, PATIENCE)?;
     let mut stage = Stage::start(program, round)?;
     let blame = |cell: &Cell, error| io::Error::other(format!("{cell}: {error}"));
     for alike in round.chunk_by(Cell::differs_only_in_workers) {

@@ -25,7 +25,7 @@ impl Stage {
     pub fn start(program: &Path, cells: &[Cell]) -> io::Result<Stage> {
         let cluster = Cluster::start(program, &["--nodes", "3", "--threads", "1"]);
         let [writer, holder, watcher, admin] =
-            [0, 1, 2, 2].map(|node| Client::connect(&cluster.config(node)));
+            [0, 1, 2, 2].map(|node| Client::with_patience(&cluster.config(node), super::PATIENCE));
         let (writer, holder, watcher, mut admin) = (writer?, holder?, watcher?, admin?);
         if cells.iter().any(|it| it.has("clerk")) {
             admin.rows("CREATE ROLE clerk")?;
