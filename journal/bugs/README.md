@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 811: 784 fixed, 9 refused, 5 left, 13 no bug.
+Of 816: 790 fixed, 9 refused, 4 left, 13 no bug.
 
 ## SQL
 
@@ -292,7 +292,7 @@ Of 811: 784 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
 | stop | [A batch that failed after its writer could leave a shared lock for good](failed-batch-left-a-surrendered-lock.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
-| stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | left |
+| stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | fixed |
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
 | stop | [Long lists in a statement ran far past the timeout](long-lists-ignored-the-timeout.md) | fixed |
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |
@@ -345,15 +345,19 @@ Of 811: 784 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [Intents were lost with a page that had moved](intents-were-lost-with-a-page-that-had-moved.md) | fixed |
 | loss | [A write that ROLLBACK TO had undone was committed](rolled-back-write-commits.md) | fixed |
 | loss | [A large transaction loses a write that it made before a savepoint](write-before-a-savepoint-is-lost.md) | fixed |
+| wrong | [DECLARE CURSOR accepted a WITH that writes](cursor-runs-a-writing-with.md) | fixed |
 | wrong | [A read by key returned a version that was never committed](dirty-read-of-an-intent.md) | fixed |
 | wrong | [An exclusion constraint's lock was overwritten by a row's entry](exclusion-lock-is-an-entry.md) | fixed |
 | wrong | [FOR UPDATE passed a large batch's foreign key locks](for-update-passed-a-large-batch.md) | fixed |
 | wrong | [A large transaction missed its own row by a unique key](glance-misses-a-spilled-entry.md) | fixed |
 | wrong | [A slow batch overwrote later entries of an index](late-batch-corrupts-index.md) | fixed |
 | wrong | [An UPDATE passed over rows that a large transaction had just reloaded](late-marks-hide-reloaded-rows.md) | fixed |
+| wrong | [An INSERT gave a later row's error](later-rows-error-comes-first.md) | fixed |
 | wrong | [Locks on wide rows were given back to callers that relied on them](locks-on-wide-rows-were-given-back.md) | fixed |
+| wrong | [`RETURNING old.tableoid` changed rows that the SELECT policy hides](old-tableoid-passes-the-select-policy.md) | fixed |
 | wrong | [A large transaction's NOWAIT fails on a row that it has locked itself](own-spilled-lock-looks-taken.md) | fixed |
 | wrong | [SKIP LOCKED passed over the transaction's own rows](own-spilled-row-is-skipped.md) | fixed |
+| wrong | [ON CONFLICT took a partition's deferrable key as an arbiter](partitions-deferrable-key-is-an-arbiter.md) | fixed |
 | wrong | [SKIP LOCKED gave one job to several workers](queue-job-taken-twice.md) | fixed |
 | wrong | [REPEATABLE READ took a write of the same bytes for a sweep](same-bytes-pass-for-a-sweep.md) | fixed |
 | wrong | [SERIALIZABLE missed a large commit to a row that it had read FOR KEY SHARE](serializable-key-share-beside-an-intent.md) | fixed |
@@ -364,6 +368,7 @@ Of 811: 784 fixed, 9 refused, 5 left, 13 no bug.
 | stop | [After a mass delete, counting ten rows took minutes](mass-delete-makes-quadratic-detours.md) | fixed |
 | stop | [A queue of spilling transactions took longer to drain than the simulator allows](queue-of-spilling-transactions-drains-slowly.md) | left |
 | stop | [A row of 1 MB took 1.5 GB if it came after the 256th](row-257-is-copied-with-its-types.md) | fixed |
+| promise | [A COPY failed with 40001 if DDL was waiting for it](copy-lets-waiting-ddl-in.md) | fixed |
 | promise | [An INSERT waits for a mere lock on a row that a large transaction has just inserted](insert-waits-for-a-locked-new-row.md) | fixed |
 | promise | [NOWAIT could fail just after a large transaction had rolled back](large-rollback-outlives-its-answer.md) | fixed |
 | promise | [A load indexed its first rows twice](load-indexed-its-first-rows-twice.md) | fixed |

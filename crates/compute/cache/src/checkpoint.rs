@@ -70,7 +70,8 @@ impl Pool {
         self.checkpoints.rota.begin_step(site.now, &site.config, self.checkpoints.is_hurried);
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
-            && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT && self.has_room_for_bytes(site)
+            && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
+            && self.has_room_for_bytes(site)
             && let batch = self.checkpoints.rota.take_due()
             && !batch.is_empty()
         {
@@ -104,7 +105,8 @@ impl Pool {
     /// For a write that no one awaits. Pages of the usual size are bounded by their number alone.
     pub fn has_room_for_bytes(&self, site: &Site) -> bool {
         let usual_bytes = self.checkpoints.writes_in_flight.len() * site.config.page_bytes;
-        self.checkpoints.bytes_in_flight < usual_bytes + MAX_BYTES_IN_FLIGHT.max(site.config.cache_bytes / 8)
+        self.checkpoints.bytes_in_flight
+            < usual_bytes + MAX_BYTES_IN_FLIGHT.max(site.config.cache_bytes / 8)
     }
 
     pub fn is_oversized(&self, site: &Site, index: usize) -> bool {

@@ -59,7 +59,9 @@ impl Pool {
     pub fn work_toward_eviction(&mut self, site: &mut Site, index: usize) {
         let owned = &self.owned[index];
         if owned.contents.unsaved.is_some() {
-if self.has_room_for_bytes(site) { self.write_if_there_is_room(site, index); }
+            if self.has_room_for_bytes(site) {
+                self.write_if_there_is_room(site, index);
+            }
         } else if !owned.sharers.is_empty() {
             self.revoke(site, index, Revoked::All);
         } else {

@@ -19,6 +19,6 @@ pub use transaction::{
     CheckingHabit, Decision, Delegation, Doubt, DrawingHabit, EventBlock, Gate, GuessHabit,
     IncrementHabit, Increments, Interrupt, Isolation, Landing, Loan, LockUse, Locked, Mandate,
     PieceId, Prepared, Receipt, RecordedEvent, RehearsalHabit, Savepoint, Scanner, Script, Source,
-    Transaction, TreeUse, Verified, View, ViewAge, clean_up_after_writers, lock_at_any_width, list_prepared, note_key,
-    noted_tree, noted_writer,
+    Transaction, TreeUse, Verified, View, ViewAge, clean_up_after_writers, list_prepared,
+    lock_at_any_width, note_key, noted_tree, noted_writer,
 };

@@ -288,7 +288,8 @@ impl Plan {
     /// Whether it, or a query of its WITH, is an INSERT, UPDATE, DELETE or MERGE.
     pub fn changes_rows(&self) -> bool {
         let mut found = false;
-        self.program.for_each(&mut |node| found |= matches!(node.kind, crate::node::Kind::Modify(_)));
+        self.program
+            .for_each(&mut |node| found |= matches!(node.kind, crate::node::Kind::Modify(_)));
         found
     }
 

@@ -351,7 +351,10 @@ impl Session {
         let query = Statement::new(outer.parsed.part(declare.query.as_deref()));
         let query: Rc<Prepared> = self.enter_statement(&query, outer.parameters()).await?;
         if matches!(&query.action, Action::Query(plan) if plan.changes_rows()) {
-            bail!(FEATURE_NOT_SUPPORTED, "DECLARE CURSOR must not contain data-modifying statements in WITH");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "DECLARE CURSOR must not contain data-modifying statements in WITH"
+            );
         }
         if matches!(&query.action, Action::Query(plan) if plan.writes())
             && (has(WITH_HOLD) || has(SCROLL))

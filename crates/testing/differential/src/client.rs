@@ -89,7 +89,12 @@ impl Client {
     }
 
     /// The same, with a `pause` between the parts of the data.
-    pub fn ask_with_parts(&mut self, sql: &str, parts: &[&[u8]], pause: impl FnMut()) -> io::Result<Answer> {
+    pub fn ask_with_parts(
+        &mut self,
+        sql: &str,
+        parts: &[&[u8]],
+        pause: impl FnMut(),
+    ) -> io::Result<Answer> {
         self.send(sql, Protocol::Simple)?;
         self.answer(parts, pause)
     }
@@ -131,7 +136,8 @@ impl Client {
                             self.protocol.write_to(&mut self.socket)?;
                             pause();
                         }
-                        part.chunks(COPY_MESSAGE_BYTES).try_for_each(|it| self.protocol.copy_data(it))?;
+                        part.chunks(COPY_MESSAGE_BYTES)
+                            .try_for_each(|it| self.protocol.copy_data(it))?;
                     }
                     self.protocol.copy_done();
                 }

@@ -246,7 +246,8 @@ fn describe(answer: &Answer, other: &Answer) -> String {
     let mut results = answer.results.iter().enumerate();
     let differing = results.find(|(index, table)| other.results.get(*index) != Some(table)).map(
         |(index, table)| {
-            let theirs: HashSet<_> = other.results.get(index).into_iter().flat_map(|table| &table.rows).collect();
+            let theirs: HashSet<_> =
+                other.results.get(index).into_iter().flat_map(|table| &table.rows).collect();
             let unique: Vec<_> =
                 table.rows.iter().filter(|row| !theirs.contains(row)).cloned().collect();
             let rows = if unique.is_empty() { table.rows.clone() } else { unique };

@@ -120,7 +120,8 @@ fn the_first_row_at_fault_gives_the_error() {
     let client = &mut cluster.connect(0);
     rows(client, "CREATE TABLE fees (id int PRIMARY KEY, share int CHECK (share <> 7))");
     for last in [4, 100, 257, 258, 3000] {
-        let insert = |row| format!("INSERT INTO fees SELECT {row} FROM generate_series({last}, 0, -1) n");
+        let insert =
+            |row| format!("INSERT INTO fees SELECT {row} FROM generate_series({last}, 0, -1) n");
         assert_eq!(sqlstate(client, &insert("greatest(n, 2), 1 / n")), "23505", "{last}");
         assert_eq!(sqlstate(client, &insert("n, 7 / n")), "23514", "{last}");
         assert_eq!(sqlstate(client, &insert("n, 1 / n")), "22012", "{last}");

@@ -110,7 +110,8 @@ impl Item {
     fn fetches_a_tables_row(&self) -> bool {
         let premise = &self.want.premise;
         self.row.tree >= TreeId::FIRST_UNRESERVED
-            && (premise.is_for_reading() || matches!(premise, Premise::FetchUnlessTaken | Premise::Peek))
+            && (premise.is_for_reading()
+                || matches!(premise, Premise::FetchUnlessTaken | Premise::Peek))
     }
 
     pub fn is_blind(&self) -> bool {

@@ -138,7 +138,9 @@ impl Transaction {
             match self.lock_at_once(&positions, mode, wait).await? {
                 Grant::TooWide => {
                     fresh.truncate(seen);
-                    self.state().locking_paces.insert(tree, run.len().div_ceil(GROWTH_OF_LOCKS_AHEAD));
+                    self.state()
+                        .locking_paces
+                        .insert(tree, run.len().div_ceil(GROWTH_OF_LOCKS_AHEAD));
                     continue;
                 }
                 Grant::NotAll if wait != WaitPolicy::Skip => break,
@@ -486,7 +488,12 @@ impl Transaction {
         Ok(all_locked)
     }
 
-    async fn lock_at_once(&self, positions: &[usize], mode: LockMode, wait: WaitPolicy) -> Result<Grant> {
+    async fn lock_at_once(
+        &self,
+        positions: &[usize],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Grant> {
         if positions.is_empty() {
             return Ok(Grant::All);
         }
@@ -503,7 +510,9 @@ impl Transaction {
         }
         let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
             Reply::Locked(answers) => answers,
-            Reply::Refused if wait == WaitPolicy::UnlessTaken || positions.len() == 1 => return Ok(Grant::NotAll),
+            Reply::Refused if wait == WaitPolicy::UnlessTaken || positions.len() == 1 => {
+                return Ok(Grant::NotAll);
+            }
             Reply::Refused => return Ok(Grant::TooWide),
             reply => unreachable!("{reply:?} to a lock"),
         };

@@ -54,13 +54,13 @@ pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use late_checks::CheckingHabit;
 pub use locks::Locked;
+pub use queue::lock_at_any_width;
 pub use rehearsal::{RehearsalHabit, Script};
 pub use savepoints::Savepoint;
 use savepoints::Savepoints;
 pub use scanner::Scanner;
 use smallvec::SmallVec;
 use spill::{Allowance, Spill};
-pub use queue::lock_at_any_width;
 pub use spill::{
     Delegation, Landing, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, note_key,
     noted_tree, noted_writer,

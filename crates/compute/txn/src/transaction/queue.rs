@@ -45,7 +45,9 @@ impl View {
 
     /// For each key that is free, whether it has a row.
     async fn probe(&self, rows: Vec<RowKey>, mode: LockMode) -> Result<Vec<Option<bool>>> {
-        let ask = async |rows| self.transaction().request(Request::Lock { rows, mode, wait: WaitPolicy::Probe }).await;
+        let ask = async |rows| {
+            self.transaction().request(Request::Lock { rows, mode, wait: WaitPolicy::Probe }).await
+        };
         lock_at_any_width(rows, ask, |found| found.map(|it| it.row.is_some())).await
     }
 

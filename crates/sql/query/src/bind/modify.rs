@@ -175,7 +175,9 @@ impl Binder<'_> {
         aftermath.iter().for_each(|it| self.add_old_columns(&computed, it.old, &of, &mut read));
         let (catalog, view) = (self.catalog, self.level().target_view.as_ref());
         // `old.tableoid` reads no column, but only whether there is such a row.
-        let is_of_target = |&slot: &Slot| of.contains(slot) || aftermath.iter().any(|it| [it.old, it.is_kept].contains(&slot));
+        let is_of_target = |&slot: &Slot| {
+            of.contains(slot) || aftermath.iter().any(|it| [it.old, it.is_kept].contains(&slot))
+        };
         let reads = view.map_or(read.iter().any(is_of_target), |view| view.is_read);
         if reads {
             match view {
@@ -642,7 +644,9 @@ pub fn all_arbiters(table: &Arc<Table>) -> Result<Vec<Option<usize>>> {
     Ok(unique_indexes(table).collect())
 }
 
-fn refuse_deferrable<'i>(arbiters: impl IntoIterator<Item = &'i tidepool_catalog::Index>) -> Result<()> {
+fn refuse_deferrable<'i>(
+    arbiters: impl IntoIterator<Item = &'i tidepool_catalog::Index>,
+) -> Result<()> {
     if arbiters.into_iter().any(|index| index.deferrable.is_some()) {
         bail!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,

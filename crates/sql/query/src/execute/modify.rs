@@ -714,7 +714,11 @@ impl<'p> Operator<'p> for Writing<'p> {
             }
             (Stage::Reading, Action::Insert { values, .. }) => {
                 match self.gather(values, run, host) {
-                    Err(Halt::Failed(error)) if !self.pending.is_empty() && error.engine.is_none() => self.failure = Some(error),
+                    Err(Halt::Failed(error))
+                        if !self.pending.is_empty() && error.engine.is_none() =>
+                    {
+                        self.failure = Some(error)
+                    }
                     outcome => outcome?,
                 }
                 if !self.pending.is_empty() {

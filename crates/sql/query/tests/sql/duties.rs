@@ -9,7 +9,8 @@ use tidepool_query::{Duty, Event, Host, TableLayout};
 use crate::connection::Database;
 
 const PLAIN: &str = "CREATE TABLE t (a int, b int)";
-const TRIGGER: &str = "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'";
+const TRIGGER: &str =
+    "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'";
 
 /// What is asked of an INSERT, an UPDATE of `a`, one of `b`, and a DELETE, beyond what every table asks.
 fn duties(schema: &[&str]) -> [String; 4] {
@@ -63,7 +64,8 @@ fn a_duty_about_a_column_says_whether_the_write_changes_it() {
 #[test]
 fn a_generated_key_changes_with_what_it_is_made_of() {
     let schema = "CREATE TABLE t (a int, b int, c int GENERATED ALWAYS AS (a + 1) STORED UNIQUE)";
-    let expected = [true, true, false, true].map(|it| format!("GeneratedColumns, Key {{ changes: {it} }}"));
+    let expected =
+        [true, true, false, true].map(|it| format!("GeneratedColumns, Key {{ changes: {it} }}"));
     assert_eq!(duties(&[schema]), expected);
 }
 
@@ -71,19 +73,25 @@ fn a_generated_key_changes_with_what_it_is_made_of() {
 fn a_foreign_key_is_a_duty_at_both_ends() {
     for (option, is_plain) in [("", true), ("DEFERRABLE", false), ("NOT VALID", false)] {
         let key = format!("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent {option}");
-        let expected = [true, true, false, true].map(|changes| format!("{:?}", Duty::Parents { changes, is_plain }));
+        let expected = [true, true, false, true]
+            .map(|changes| format!("{:?}", Duty::Parents { changes, is_plain }));
         assert_eq!(duties(&[PLAIN, "CREATE TABLE parent (id int PRIMARY KEY)", &key]), expected);
     }
     let both = |changes| format!("{:?}, {:?}", Duty::Children { changes }, Duty::Key { changes });
     assert_eq!(
-        duties(&["CREATE TABLE t (a int PRIMARY KEY, b int)", "CREATE TABLE child (a int REFERENCES t)"]),
+        duties(&[
+            "CREATE TABLE t (a int PRIMARY KEY, b int)",
+            "CREATE TABLE child (a int REFERENCES t)"
+        ]),
         ["Key { changes: true }".into(), both(true), both(false), both(true)]
     );
 }
 
 #[test]
 fn a_trigger_is_a_duty_of_its_events() {
-    let on = |events| duties(&[PLAIN, TRIGGER, &format!("CREATE TRIGGER it {events} ON t EXECUTE FUNCTION f()")]);
+    let on = |events| {
+        duties(&[PLAIN, TRIGGER, &format!("CREATE TRIGGER it {events} ON t EXECUTE FUNCTION f()")])
+    };
     let duty = |is_before, fires| format!("{:?}", Duty::Trigger { is_before, fires });
     assert_eq!(on("BEFORE INSERT"), [&duty(true, true), "", "", ""]);
     assert_eq!(on("AFTER DELETE"), ["", "", "", &duty(false, true)]);

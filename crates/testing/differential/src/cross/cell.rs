@@ -119,7 +119,8 @@ impl Cell {
     }
 
     fn makes_sense(&self) -> bool {
-        (self.workers != Workers::Allowed || self.has("hiring")) && self.entries().all(|entry| entry.fits(|tag| self.has(tag)))
+        (self.workers != Workers::Allowed || self.has("hiring"))
+            && self.entries().all(|entry| entry.fits(|tag| self.has(tag)))
     }
 
     pub(super) fn has(&self, tag: &str) -> bool {
@@ -159,7 +160,9 @@ impl Cell {
         let (before, after) =
             self.table.body.split_once("{old rows}").unwrap_or((self.table.body, ""));
         let old_rows = if self.has("empty") { "" } else { OLD_ROWS };
-        self.fill(&["CREATE SCHEMA IF NOT EXISTS {schema};", COMMON, before, old_rows, after].join("\n"))
+        self.fill(
+            &["CREATE SCHEMA IF NOT EXISTS {schema};", COMMON, before, old_rows, after].join("\n"),
+        )
     }
 
     /// For tidepool's writer only.

@@ -93,7 +93,8 @@ fn write(client: &mut Client, cell: &Cell, pause: impl FnMut()) -> io::Result<An
     let lines = cell.lines();
     let (first, rest) = lines.split_at(cell.held_at().min(lines.len()));
     let parts = [first, rest].map(<[String]>::concat);
-    let answer = client.ask_with_parts(&cell.write(), &parts.each_ref().map(String::as_bytes), pause)?;
+    let answer =
+        client.ask_with_parts(&cell.write(), &parts.each_ref().map(String::as_bytes), pause)?;
     client.rows("ROLLBACK; RESET ROLE")?;
     Ok(answer)
 }

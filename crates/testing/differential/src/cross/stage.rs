@@ -75,7 +75,8 @@ impl Stage {
         if !cell.has("copy") {
             holder.rows(&cell.session())?;
             let id = 2 * cell.held_at();
-            holder.rows(&format!("BEGIN; SELECT FROM t WHERE id = {id} FOR UPDATE; SAVEPOINT old"))?;
+            holder
+                .rows(&format!("BEGIN; SELECT FROM t WHERE id = {id} FOR UPDATE; SAVEPOINT old"))?;
             // Some tables refuse this row, and then keep no insert.
             holder.ask(&format!("INSERT INTO t VALUES ({id} - 1, 1, 1, '')"), Protocol::Simple)?;
         }

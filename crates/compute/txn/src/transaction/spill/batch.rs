@@ -12,8 +12,8 @@ use tidepool_base::{Change, TransactionId};
 
 use super::super::Result;
 use super::super::buffer::Evicted;
-use super::{BATCH_BYTES, BYTES_IN_FLIGHT};
 use super::notes::Notes;
+use super::{BATCH_BYTES, BYTES_IN_FLIGHT};
 use crate::intent::{Intent, WriterId};
 use crate::{Engine, EngineError, LockMode, Premise, Reply, Request, RowKey, Write};
 
@@ -78,7 +78,14 @@ impl Batches {
                     || self.after_last_with(rows()).is_some();
                 let opens_tree = notes.append_to(writer, &mut writes);
                 let writes = std::mem::take(&mut writes);
-                self.in_flight.push_back(Batch { keys, bytes, waits, opens_tree, writes, carrier: None });
+                self.in_flight.push_back(Batch {
+                    keys,
+                    bytes,
+                    waits,
+                    opens_tree,
+                    writes,
+                    carrier: None,
+                });
                 (bytes, self.made) = (0, self.made + 1);
             }
         }
@@ -94,7 +101,14 @@ impl Batches {
                 writes.push(block);
             }
             let waits = self.in_flight.back().is_some_and(|last| last.opens_tree);
-            self.in_flight.push_back(Batch { keys, bytes, waits, opens_tree, writes, carrier: None });
+            self.in_flight.push_back(Batch {
+                keys,
+                bytes,
+                waits,
+                opens_tree,
+                writes,
+                carrier: None,
+            });
             self.made += 1;
         }
     }
