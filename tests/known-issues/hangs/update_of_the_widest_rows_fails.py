@@ -1,6 +1,6 @@
 """An UPDATE of rows of over 10 MB takes a node past a tight --memory-mib, and fails with 53200.
 
-Cause: even one row at a time has some ten copies: in the scan, the slot, the batch, the log, the page and the frames to the stores
+Likely cause: each row has a copy in the scan, the slot, the batch, the log, the page and the frames to the stores
 (journal/bugs/listed-wide-rows-are-locked-at-once.md).
 
 Should: the UPDATE succeeds, as with narrower rows.
