@@ -24,6 +24,7 @@
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The table lock of a bare Parse may outlast ROLLBACK TO.
 - After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
+- The test `unfinished_work` failed in one of six runs on a very busy machine. Its message was not kept.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. [Two causes](shelved-logs.md) are fixed, and a restart of all nodes is a known issue.
 - Rows of `01ec486` are still computed again on a guess from a function's words.
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.

@@ -381,3 +381,29 @@ fn all_nodes_can_be_evicted_at_once_and_join_again() {
     assert_eq!(files(&archive).len(), 1);
     assert_eq!(rows(&mut restore(&archive, &[]).connect(0), "TABLE payments").len(), 8);
 }
+
+#[test]
+fn the_first_node_to_join_again_need_not_have_been_the_last_to_be_evicted() {
+    let cluster = start("--nodes 2 --threads 1");
+    let archive = cluster.scratch().join("archive");
+    let mut backup = followed(&cluster, &archive);
+    let (operator, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let await_members = |count| {
+        let has_them =
+            || runtime.block_on(operator.view()).is_ok_and(|it| it.members.len() == count);
+        eventually("the members have changed", has_them);
+    };
+    cluster.pause("node0");
+    await_members(1);
+    wait_for_the_archive(&archive);
+    cluster.pause("node1");
+    await_members(0);
+    cluster.resume("node0");
+    let is_verdict = |line: String| line.contains("holds the logs") || line.contains("new series");
+    await_members(1);
+    while !is_verdict(backup.error_line()) {}
+    cluster.resume("node1");
+    await_members(2);
+    wait_for_the_archive(&archive);
+    assert_eq!(files(&archive).len(), 1);
+}

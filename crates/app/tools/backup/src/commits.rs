@@ -16,6 +16,8 @@ use crate::history::Notes;
 use crate::{Error, history};
 
 const CENSUS_INTERVAL: Duration = Duration::from_secs(5);
+/// How long after another evicted holder a witness may join again.
+const REJOIN_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The part of a holder's number that stays the same throughout its series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ pub(crate) struct Commits<'a> {
     bookmarks: Option<Bookmarks>,
     /// All witnesses have been evicted since then, so only the bookmarks can tell that nothing is missed.
     was_interrupted: bool,
+    awaits_witness_since: Option<Instant>,
 }
 
 /// How a segment was read.
@@ -109,6 +112,7 @@ impl<'a> Commits<'a> {
             census: None,
             bookmarks: None,
             was_interrupted: false,
+            awaits_witness_since: None,
         }
     }
 
@@ -148,12 +152,18 @@ impl<'a> Commits<'a> {
         };
         match still.is_disjoint(&self.witnesses) {
             false => Ok(()),
-            true if self.witnesses.iter().any(may_vouch) => {
-                Err(ServerError::Refused("no node that holds the logs answers".into()).into())
-            }
+            true if self.witnesses.iter().any(may_vouch) => Err(no_witness_answers()),
             true if self.witnesses.iter().any(|it| still.contains(&it.until_eviction())) => {
                 self.was_interrupted = true;
                 Ok(())
+            }
+            // The first to join again may not have been a witness. It keeps the logs meanwhile.
+            true if self.bookmarks.is_some()
+                && still.iter().any(|it| *it == it.until_eviction())
+                && self.awaits_witness_since.get_or_insert_with(Instant::now).elapsed()
+                    < REJOIN_PATIENCE =>
+            {
+                Err(no_witness_answers())
             }
             true => Err(Error::Gap),
         }
@@ -210,9 +220,7 @@ impl<'a> Commits<'a> {
         if !notes.cover(&writes).await {
             let members = operator.mark().await?.view.members;
             if self.renew(&members).await?.is_disjoint(&still) {
-                return Err(
-                    ServerError::Refused("no node that holds the logs answers".into()).into()
-                );
+                return Err(no_witness_answers());
             }
             notes.owe(&writes);
         }
@@ -220,6 +228,7 @@ impl<'a> Commits<'a> {
         (self.witnesses, self.archived) = (&before & &still, through);
         self.witnesses.retain(|it| view.members.iter().any(|member| member.incarnation == it.node));
         (self.bookmarks, self.was_interrupted) = (bookmarks, false);
+        self.awaits_witness_since = None;
         if reading.has_caught_up {
             self.time = asked;
         }
@@ -252,4 +261,8 @@ impl<'a> Commits<'a> {
         let release = |member| self.operator.release_logs(member, self.holder, self.held_after);
         join_all(members.iter().map(release)).await;
     }
+}
+
+fn no_witness_answers() -> Error {
+    ServerError::Refused("no node that holds the logs answers".into()).into()
 }
