@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 816: 790 fixed, 9 refused, 4 left, 13 no bug.
+Of 820: 793 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -726,6 +726,7 @@ Of 816: 790 fixed, 9 refused, 4 left, 13 no bug.
 | wrong | [An early check let a cascade take a statement's new rows](early-check-let-a-cascade-take-new-rows.md) | fixed |
 | wrong | [SET's expressions and unread WITH queries ran in another order than PostgreSQL's](effects-came-in-another-order.md) | fixed |
 | wrong | [EXECUTE INTO stopped at the first row, and ROW_COUNT was 0 after CREATE TABLE AS](execute-into-and-row-count.md) | fixed |
+| wrong | [EXISTS ran a volatile subquery in its select list](exists-ran-a-subquery-in-its-select-list.md) | fixed |
 | wrong | [A field of a query's row lost its domain](field-of-a-row-lost-its-domain.md) | fixed |
 | wrong | [A function's dates were read by the last client's settings after DISCARD ALL](first-reading-outlived-discard.md) | fixed |
 | wrong | [Fixes of small answers and of EXCLUSIVE MODE brought four bugs](fixes-of-small-answers-brought-bugs.md) | fixed |
@@ -795,7 +796,7 @@ Of 816: 790 fixed, 9 refused, 4 left, 13 no bug.
 | wrong | [Another connection could drop what a temporary object needed](temporary-object-loses-its-ground.md) | fixed |
 | wrong | [A total over a sorted view counted only one page](total-over-a-sorted-view.md) | fixed |
 | wrong | [Two volatile calls became one](two-volatile-calls-become-one.md) | fixed |
-| wrong | [A unique index ignored the equality of its operator class](unique-index-ignored-its-operator-class.md) | fixed |
+| wrong | [A unique index ignored the equality of its operator class](unique-index-ignored-its-operator-class.md) | left |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
@@ -804,6 +805,7 @@ Of 816: 790 fixed, 9 refused, 4 left, 13 no bug.
 | wrong | [An upgrade left an index on a mended function stale](upgrade-leaves-a-function-index-stale.md) | fixed |
 | wrong | [An upgrade missed the indexes whose functions had mended queries](upgrade-missed-indexes-of-mended-queries.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index in another time zone](upgrade-rebuilt-a-sound-index-in-another-zone.md) | fixed |
+| wrong | [An upgrade rebuilt a sound index without its clients' settings](upgrade-rebuilt-an-index-without-clients-settings.md) | fixed |
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |
 | wrong | [A volatile key was computed twice](volatile-key-computed-twice.md) | fixed |
@@ -839,10 +841,12 @@ Of 816: 790 fixed, 9 refused, 4 left, 13 no bug.
 | promise | [CREATE TABLE AS refused the NULLs of its own query, in a domain that is NOT NULL](new-table-refused-its-own-nulls.md) | fixed |
 | promise | [Clients could not begin with TLS, or ask for protocol 3.2](newer-client-options-are-refused.md) | fixed |
 | promise | [A parent could not be altered while its child awaited a deferred check](parent-is-not-altered-before-a-deferred-check.md) | fixed |
+| promise | [A partition of NULLs refused a write that rules it out](partition-of-nulls-refused-a-write-that-skips-it.md) | fixed |
 | promise | [A partition's row could not be passed as its parent's](partitions-row-was-not-its-parents.md) | fixed |
 | promise | [A later error in a pipeline undid a completed DISCARD ALL](pipeline-undid-what-runs-alone.md) | fixed |
 | promise | [PREPARE accepted an exported snapshot, and an advisory lock that its session shared](prepare-kept-what-is-the-sessions.md) | fixed |
 | promise | [Two statements of PostgreSQL's regression tests seemed to have stopped working](replay-has-two-new-errors.md) | no bug |
+| promise | [ROWS FROM refused a set of `void`](rows-from-refused-a-set-of-void.md) | fixed |
 | promise | [A second Execute of a RESET portal closed the connection](second-execute-of-a-reset-hangs-up.md) | fixed |
 | promise | [A few statements that PostgreSQL turns down were run](statement-that-postgresql-turns-down.md) | fixed |
 | promise | [A setting that is on or off took no prefix of those words](switch-took-no-prefix.md) | fixed |

@@ -1,13 +1,12 @@
 # A unique index ignored the equality of its operator class
 
-Area: statements. Kind: wrong. Outcome: fixed.
+Area: statements. Kind: wrong. Outcome: left.
 
 A lead of the review of `69d893fa`. On `citext` with `text_pattern_ops` it refused 'a' beside 'A'. On `varchar` with `bpchar_ops` it took 'a' beside 'a '.
 
 **Cause.** Every class was taken to compare as the column's type does.
 
-**Fix.** The key is then a cast to the class's type, and ON CONFLICT still finds the index by its column.
+**A fix that was undone.** The key became a cast to the class's type. Being an expression, it could no longer serve a foreign key or a replica identity, so imports and restores
+of schemas that had worked failed (`unique_index_with_a_class_is_no_key.py`, a test of the fixes). A right fix needs a column part that has an equality of its own.
 
-**Test.** The scenario `classes-of-other-types.txt`, and `differential/scripts/extensions.sql`.
-
-**Cost.** The definition prints with the cast, and no foreign key can refer to it. An existing index stays as it is until it is dropped and made again.
+**Test.** The known issue `answers/unique_index_ignores_its_operator_class.py`.

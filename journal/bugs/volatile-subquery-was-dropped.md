@@ -7,7 +7,7 @@ A lead of the review of `69d893fa`. `SELECT count(*) FROM (SELECT (SELECT pay())
 **Cause.** It counts as STABLE, since it has one value throughout a statement.
 
 **Fix.** `Expr::must_run` tells it apart, and both rewrites ask that. A sibling lay under an excuse of the regression replay:
-a volatile call in ROWS FROM ran again whenever its neighbour did. It is now such a subquery, unless it gives a set of arrays or has a column definition list.
+a volatile call in ROWS FROM ran again whenever its neighbour did. It is now such a subquery, unless it gives a set of arrays or of `void`, or has a column definition list.
 
 **Test.** The scenario `unread-subqueries.txt`.
 

@@ -1,9 +1,10 @@
-"""After an upgrade, two rare kinds of unique index take a duplicate, and a view's text may call another function.
+"""After an upgrade, three rare kinds of unique index take a duplicate, and a view's text may call another function.
 
 EARLIER names a build of the last release (69d893fa).
 
 Causes: an index whose rebuild failed for want of a client's search_path still checks writes (`Doubt::Unverified`). One
 on `quote_literal` of a date follows each writer's DateStyle. A call's cast to a domain was not stored in its text.
+A rebuild lacks the settings of clients, and `may_follow_settings` (catalog/src/old_calls.rs) is only a guess.
 """
 
 import os
@@ -48,6 +49,14 @@ def styles() -> None:
     refuses_a_duplicate("create unique index on t (quote_literal(day))", "datestyle = German")
 
 
+def rebuilt_without_a_setting() -> None:
+    refuses_a_duplicate(
+        """set datestyle = German; create function shown(date) returns text immutable language plpgsql as
+            'begin return (select $1::text); end'; create unique index on t (shown(day))""",
+        "datestyle = German",
+    )
+
+
 def printed_view() -> None:
     with upgraded("""create function k(eur) returns int return 1; create function k(float8) returns int return 2;
             create view v as select k(e) as a, k(n) as b from t""") as client:
@@ -58,4 +67,4 @@ def control() -> None:
     failed_rebuild("app.parts")
 
 
-main(failed_rebuild, styles, printed_view, control)
+main(failed_rebuild, styles, rebuilt_without_a_setting, printed_view, control)

@@ -33,7 +33,7 @@ pub struct OldCalls {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Doubt {
     Untried,
-    /// Its expressions failed, perhaps for want of a client's settings. That says nothing against it, so it still checks writes.
+    /// Its expressions failed, or may need a client's settings. That says nothing against it, so it still checks writes.
     Unverified,
     /// Today's answers break its constraint.
     Colliding,
@@ -73,10 +73,41 @@ impl Catalog {
         ];
         let recorded = lists.into_iter().find(|it| it.0.contains(&index.id));
         recorded.map(|it| it.1).or_else(|| {
-            (undecided.contains(&index.id)
-                && index.texts().any(|text| self.reaches_changed_function(table, text)))
-            .then_some(Doubt::Untried)
+            undecided.contains(&index.id).then(|| self.first_doubt_about(table, index)).flatten()
         })
+    }
+
+    fn first_doubt_about(&self, table: &Table, index: &Index) -> Option<Doubt> {
+        if index.texts().any(|text| self.reaches_changed_function(table, text)) {
+            return Some(Doubt::Untried);
+        }
+        // Most of these are sound, and a rebuild under other settings than their writers' would spoil them.
+        index.texts().any(|text| self.reaches_mended_sql(text)).then(|| {
+            if self.may_follow_settings(table, index) { Doubt::Unverified } else { Doubt::Untried }
+        })
+    }
+
+    /// Whether its entries may depend on a client's time zone, role or custom settings.
+    fn may_follow_settings(&self, table: &Table, index: &Index) -> bool {
+        const SIGNS: [&str; 7] = [
+            "current_setting",
+            "current_user",
+            "session_user",
+            "timestamptz",
+            "timetz",
+            "time zone",
+            "to_timestamp",
+        ];
+        let has_sign = |text: &str| SIGNS.iter().any(|it| text.contains(it));
+        let has_zone = |it: &Column| has_sign(&it.data_type.to_string());
+        index.reads.iter().any(|&at| has_zone(table.column(at)))
+            || index.texts().flat_map(|text| self.old_functions_reached(text)).any(|function| {
+                let definition = function.definition.to_lowercase();
+                has_sign(&definition)
+                    || self.tables().any(|it| {
+                        it.has_row_security && definition.contains(&it.name.to_lowercase())
+                    })
+            })
     }
 
     /// The old indexes whose doubt a change of functions or domains could still raise or lift.
@@ -99,7 +130,7 @@ impl Catalog {
     /// Whether such a release may have put its rows in other partitions than this one would.
     pub fn key_has_old_calls(&self, table: &Table) -> bool {
         table.partitioning.iter().flat_map(|it| &it.key).any(|part| {
-            matches!(&part.source, IndexSource::Expression(text) if self.reaches_changed_function(table, text))
+            matches!(&part.source, IndexSource::Expression(text) if self.reaches_changed_function(table, text) || self.reaches_mended_sql(text))
         })
     }
 
@@ -125,12 +156,13 @@ impl Catalog {
 
     fn reaches_changed_function(&self, table: &Table, text: &StoredSql) -> bool {
         let functions = self.old_functions_reached(text);
-        functions.iter().any(|it| {
-            may_have_changed(it)
-                || self.may_be_chosen_by_a_domain(it)
-                || self.may_use_mended_sql(it)
-        }) || functions.iter().any(|it| it.is_polymorphic())
-            && self.reaches_domain(table, text, &functions)
+        functions.iter().any(|it| may_have_changed(it) || self.may_be_chosen_by_a_domain(it))
+            || functions.iter().any(|it| it.is_polymorphic())
+                && self.reaches_domain(table, text, &functions)
+    }
+
+    fn reaches_mended_sql(&self, text: &StoredSql) -> bool {
+        self.old_functions_reached(text).iter().any(|it| self.may_use_mended_sql(it))
     }
 
     /// A body is bound only when it runs, so it is taken to call every function that it mentions.
@@ -195,11 +227,18 @@ impl Catalog {
             "grouping",
         ];
         let body = function.body.to_lowercase();
-        let words = Vec::from_iter(body.split(|it: char| !it.is_alphanumeric() && it != '_'));
+        let words = words_of(&body);
+        let selects = |words: &[&str]| words.iter().filter(|it| **it == "select").count();
+        let has_subquery = match function.language {
+            Language::Sql => selects(&words) > 1,
+            _ => body
+                .split(';')
+                .map(words_of)
+                .any(|it| selects(&it) > usize::from(it.contains(&"into"))),
+        };
         function.aggregation.is_some()
             || words.iter().any(|it| MENDED.contains(it))
-            || words.iter().filter(|it| **it == "select").count()
-                > usize::from(function.language == Language::Sql)
+            || has_subquery
             || words.contains(&"from")
                 && self.views().any(|it| body.contains(&it.name.to_lowercase()))
     }
@@ -210,6 +249,10 @@ impl Catalog {
         function.inputs().any(|it| it.domain.is_some())
             && (tidepool_types::Function::exists(&function.name) || self.objects().any(is_rival))
     }
+}
+
+fn words_of(text: &str) -> Vec<&str> {
+    text.split(|it: char| !it.is_alphanumeric() && it != '_').collect()
 }
 
 /// A field may be of a domain.

@@ -37,7 +37,3 @@ SELECT path, nlevel(path), path <@ 'assets', path @> 'assets.bank.x', path || 'x
 SELECT path, pattern, path ~ pattern FROM chart, unnest('{*.bank.*,assets*.*,"*{1}.!bank|fees",*.checking@,"*{,1}","!income{1,}"}'::lquery[]) pattern ORDER BY path, pattern::text;
 SELECT subpath('a.b.c.d', 1), subpath('a.b.c.d', -3, -1), subltree('a.b.c', 0, 2), 'a.b'::ltree <@ ARRAY['x', 'a']::ltree[], text2ltree('a.b');
 SELECT subpath('a', 1);
-CREATE TABLE spellings (word citext);
-CREATE UNIQUE INDEX ON spellings (word text_pattern_ops);
-INSERT INTO spellings VALUES ('a'), ('A');
-INSERT INTO spellings VALUES ('a'), ('b') ON CONFLICT (word) DO NOTHING;

@@ -592,3 +592,18 @@ fn its_indexes_that_follow_the_styles_are_not_read_and_are_named_by_the_check() 
         );
     }
 }
+
+#[test]
+fn its_sound_indexes_are_not_rebuilt_without_their_clients_settings() {
+    let cluster =
+        crate::backups::restore(&Written::named("clients-settings").0.path().join("archive"), &[]);
+    let client = &mut cluster.connect(0);
+    rows(client, "SET timezone = 'America/New_York'; SET app.tenant = '1'");
+    for table in ["plain", "zoned", "salted", "guarded"] {
+        assert_eq!(sqlstate(client, &format!("INSERT INTO {table} TABLE {table}")), "23505");
+        let faults = format!("SELECT count(tidepool_check_table('{table}'))");
+        assert_eq!(rows(client, &faults), [if table == "plain" { "0" } else { "1" }], "{table}");
+        rows(client, &format!("REINDEX TABLE {table}"));
+        assert_eq!(rows(client, &faults), ["0"], "{table}");
+    }
+}

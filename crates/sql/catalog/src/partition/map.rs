@@ -138,6 +138,12 @@ impl PartitionMap {
         found
     }
 
+    /// The partition whose list of values has NULL.
+    pub fn listing_null(&self) -> Option<ObjectId> {
+        let holder = (self.strategy == Strategy::List).then(|| self.find(&[Value::Null]));
+        holder.flatten().filter(|&id| Some(id) != self.default)
+    }
+
     /// For the keys that start with `prefix`, and whose other parts meet `rest`.
     fn add_candidates_within(
         &self,

@@ -86,13 +86,7 @@ impl Ddl<'_> {
         (index.name, index.unique, index.nulls_distinct) =
             (name.clone(), statement.unique, !statement.nulls_not_distinct);
         for element in each!(statement.index_params, IndexElem) {
-            let mut part = self.index_part(&table, method, element, &mut index.reads).await?;
-            if index.unique
-                && let Some(cast) = cast_for_class(element, &part.data_type)?
-            {
-                part = self.index_part(&table, method, &cast, &mut index.reads).await?;
-                part.operator_class = strings(&element.opclass).pop().map(str::to_owned);
-            }
+            let part = self.index_part(&table, method, element, &mut index.reads).await?;
             index.parts.push(part);
         }
         for element in each!(statement.index_including_params, IndexElem) {
@@ -390,26 +384,6 @@ impl Ddl<'_> {
         built.iter().for_each(|&id| table.old_calls.set(id, None));
         self.fill_indexes(table, built).await
     }
-}
-
-/// If an element's operator class is that of a string type with another equality: the element as a value of that type.
-fn cast_for_class(element: &ast::IndexElem, of: &Type) -> Result<Option<ast::IndexElem>> {
-    let class = strings(&element.opclass).pop().and_then(|it| it.split('_').next());
-    let to = match (of, class) {
-        (Type::Citext, Some("text" | "varchar")) => "text",
-        (Type::Citext | Type::Text | Type::Varchar(_), Some("bpchar")) => "bpchar",
-        _ => return Ok(None),
-    };
-    let value = match inner(&element.expr) {
-        Some(node) => tidepool_query::deparse_expression(node)?,
-        None => tidepool_types::quote_identifier(&element.name).into_owned(),
-    };
-    let node = Some(tidepool_query::parse_expression(&format!("({value})::{to}"))?);
-    Ok(Some(ast::IndexElem {
-        name: String::new(),
-        expr: Some(Box::new(ast::Node { node })),
-        ..element.clone()
-    }))
 }
 
 /// A nameless, ascending index with no id or tree yet.

@@ -590,19 +590,6 @@ impl Binder<'_> {
         known.iter_mut().try_for_each(simplify)?;
         let mut shapes = self.index_shapes(table)?;
         shapes.iter_mut().for_each(|shape| shape.shift(of.first));
-        for (index, shape) in table.indexes.iter().zip(&mut shapes) {
-            for (part, expr) in index.parts.iter().zip(&mut shape.parts) {
-                // The cast may stand for the class of another type, and not have been written.
-                if part.operator_class.is_some()
-                    && let (Expr::Apply(Operation::Cast(_), _), [written]) =
-                        (&*expr, expr.arguments())
-                    && wanted.contains(written)
-                    && !wanted.contains(expr)
-                {
-                    *expr = written.clone();
-                }
-            }
-        }
         let key: Vec<_> = table.key_columns().iter().map(|&at| Expr::Slot(of.column(at))).collect();
         let has_parts = |parts: &[Expr]| {
             parts.iter().all(|part| wanted.contains(part))

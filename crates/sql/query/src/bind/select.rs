@@ -118,7 +118,7 @@ impl Binder<'_> {
                 .is_none_or(|it| syntax::integer_of(it) > Some(0));
         if is_for_exists && is_simple {
             let values = output.targets.iter_mut().map(|it| &mut it.value.expr);
-            values.filter(|it| it.has_effects()).for_each(|it| *it = Expr::NULL);
+            values.filter(|it| it.has_effects() || it.must_run()).for_each(|it| *it = Expr::NULL);
         }
 
         if is_grouped {

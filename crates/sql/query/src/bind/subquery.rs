@@ -72,7 +72,8 @@ impl Binder<'_> {
 
     /// For a call in ROWS FROM that reads no row, beside one that does. A subquery keeps its results.
     pub(super) fn called_once(&mut self, call: Typed, returns_set: bool) -> Result<Expr> {
-        if returns_set && call.data_type.element().is_some() {
+        // A set is kept as an array, which not every type has.
+        if returns_set && (call.data_type.element().is_some() || call.data_type.array_oid() == 0) {
             return Ok(call.expr);
         }
         let outputs = vec![self.new_slot("result")];

@@ -12,7 +12,7 @@ use super::{implies, listed_values, simplify};
 use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Kind, Node, TableSlots};
 use crate::parse::with_room;
-use crate::partitions::Partitions;
+use crate::partitions::{Partitions, Relation};
 
 /// Of the ways in which the ORs can be true.
 const MAX_CASES: usize = 64;
@@ -106,9 +106,10 @@ impl UnfitPartitions {
         if conditions.iter().any(Expr::calls_functions) || own().any(|it| !it.reads(|_| true)) {
             return None;
         }
-        let mut tests = Vec::new();
+        let (mut tests, mut unsure) = (Vec::new(), Vec::new());
         for router in partitions.routers.values() {
             let key = &router.table.partitioning.as_ref()?.reads;
+            let mut is_pinned = false;
             for condition in own().filter(|it| reads(it, key)) {
                 // Our pruning is as sharp as PostgreSQL's only in the simple cases.
                 let [part] = &router.key[..] else { return None };
@@ -116,7 +117,16 @@ impl UnfitPartitions {
                     continue;
                 }
                 let test = test_in(condition, part, of)?;
+                is_pinned |=
+                    !matches!(test.relation, Relation::Compares(it) if it != Comparison::Equal);
                 tests.push((test.value.as_constant()?.clone(), test));
+            }
+            // Our pruning takes a listed NULL to lie above all values. PostgreSQL's knows that it passes no comparison.
+            if !is_pinned
+                && own().any(|it| reads(it, key))
+                && let Some(id) = router.map.listing_null()
+            {
+                unsure.extend(partitions.prune(id, &[]));
             }
         }
         let left = partitions
@@ -124,7 +134,8 @@ impl UnfitPartitions {
         let is_reached = |id: &ObjectId| {
             let table = &partitions.leaves[id].table;
             let mut required = table.live_columns().filter(|it| it.1.not_null);
-            !table.checks.iter().any(|check| own().any(|it| reads(it, &check.reads)))
+            !unsure.contains(id)
+                && !table.checks.iter().any(|check| own().any(|it| reads(it, &check.reads)))
                 && !required
                     .any(|(at, _)| implies(conditions, &[Expr::Slot(of.column(at)).null_test()]))
         };

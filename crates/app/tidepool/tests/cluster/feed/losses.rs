@@ -264,6 +264,28 @@ fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if
 }
 
 #[test]
+fn a_comparison_rules_out_the_partition_of_nulls_that_lacks_a_replica_identity() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE root (k int) PARTITION BY LIST (k); CREATE PUBLICATION p FOR TABLE root;
+         CREATE TABLE fit PARTITION OF root (PRIMARY KEY (k)) FOR VALUES IN (1, 2);
+         CREATE TABLE unfit PARTITION OF root FOR VALUES IN (NULL)",
+    );
+    for (condition, answer) in [
+        ("k >= 1", "DELETE 0"),
+        ("k <> 2", "DELETE 0"),
+        ("k = k", "DELETE 0"),
+        ("k IS NULL", "ERROR 55000"),
+        ("true", "ERROR 55000"),
+    ] {
+        let sql = format!("DELETE FROM root WHERE {condition}");
+        assert_eq!(client.query(&sql).lines(), [answer], "{sql}");
+    }
+}
+
+#[test]
 fn a_new_slot_waits_for_the_writers_of_its_own_database() {
     let cluster = start("--nodes 3");
     let [mut client, mut writer, ..] = clients(&cluster);

@@ -1,0 +1,21 @@
+-- What 69d893fa ran before it wrote clients-settings.tar.gz, with `tidepool backup --to archive`.
+SET timezone = 'America/New_York';
+SET app.tenant = '1';
+CREATE ROLE keeper;
+CREATE TABLE codes AS SELECT 7 AS n, 'seven' AS code;
+CREATE POLICY own ON codes USING (current_setting('app.tenant', true) = '1');
+ALTER TABLE codes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+ALTER TABLE codes OWNER TO keeper;
+CREATE FUNCTION plain(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'DECLARE r date; BEGIN SELECT $1::date INTO r; RETURN r; END';
+CREATE FUNCTION zoned(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT $1::date); END';
+CREATE FUNCTION salted(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT current_setting('app.tenant', true) || $1); END$$;
+CREATE FUNCTION guarded(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT code FROM public.codes WHERE n = $1); END';
+CREATE TABLE plain AS SELECT timestamptz '2020-01-01 22:00' AS x;
+CREATE TABLE zoned AS TABLE plain;
+CREATE TABLE salted AS SELECT 7 AS x;
+CREATE TABLE guarded AS TABLE salted;
+ALTER TABLE guarded OWNER TO keeper;
+CREATE UNIQUE INDEX ON plain (plain(x));
+CREATE UNIQUE INDEX ON zoned (zoned(x));
+CREATE UNIQUE INDEX ON salted (salted(x));
+CREATE UNIQUE INDEX ON guarded (guarded(x));
