@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 820: 793 fixed, 9 refused, 5 left, 13 no bug.
+Of 821: 794 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -400,6 +400,7 @@ Of 820: 793 fixed, 9 refused, 5 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [`go-back --accept-loss` left a quiet cluster open, and hung on a frozen one](accept-loss-misjudged-the-cluster.md) | fixed |
+| loss | [`go-back --accept-loss` overlooked a cluster that was still streaming](accept-loss-overlooks-a-stream.md) | fixed |
 | loss | [A consumed slot said "retry" after a savepoint](consumed-slot-says-retry-after-a-savepoint.md) | fixed |
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
 | loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |

@@ -586,6 +586,31 @@ fn accepting_loss_leaves_no_live_cluster_open() {
 }
 
 #[test]
+fn accepting_loss_overlooks_no_stream() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    let archive = it.cluster.scratch().join("archive");
+    succeed(it.cluster.tidepool(&["backup", "--to"]).arg(&archive));
+    let drill = crate::backups::restore(&archive, &[]);
+    it.target(PAY);
+    eventually("it streams", || it.source("SELECT count(*) FROM payments") == ["1"]);
+    let role = it.target("SELECT rolname FROM pg_roles WHERE rolname ~ 'way_back'").concat();
+    it.target(&format!("ALTER ROLE {role} CONNECTION LIMIT 0"));
+    for is_drill_up in [true, false] {
+        if !is_drill_up {
+            drill.kill_all();
+        }
+        let mut command = it.go_back_from(&drill);
+        let run = std::thread::spawn(move || fail(command.arg("--accept-loss")));
+        let mut payer = it.cluster.connect(0);
+        while !run.is_finished() {
+            rows(&mut payer, &format!("{PAY}; SELECT pg_sleep(0.02)"));
+        }
+        assert_names(&run.join().unwrap(), &["still hears from tidepool"]);
+    }
+    it.assert_only_tidepool_is_open();
+}
+
+#[test]
 fn old_check_options_are_named() {
     let it = with_a_way_back(Move::new(&format!(
         "{PAYMENTS}; CREATE VIEW small AS SELECT * FROM payments WHERE amount < 9 WITH LOCAL CHECK OPTION"

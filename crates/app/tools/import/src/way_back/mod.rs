@@ -233,13 +233,21 @@ fn accepting_loss(
     subscription: &Subscription,
     tell: &dyn Fn(News<'_>),
 ) -> Result<CutOver, Error> {
-    let mut tidepool = match reach(old, new, subscription).map_err(|error| error.with_cause()) {
+    let mut reached = reach(old, new, subscription).map_err(|error| error.with_cause());
+    // A restored copy has no slot, so a stream is another cluster's.
+    let doubt = match &mut reached {
+        Ok(tidepool) => subscription.check_publisher(tidepool).err().map(|it| it.with_cause()),
+        Err(error) => Some(error.clone()),
+    };
+    if let Some(doubt) = doubt
+        && subscription.has_live_publisher(&mut postgres, reached.is_ok())?
+    {
+        return Err(Error::Unfit(format!(
+            "PostgreSQL still hears from tidepool; stop that, or name it in --from to have it closed ({doubt})"
+        )));
+    }
+    let mut tidepool = match reached {
         Ok(tidepool) => tidepool,
-        Err(error) if subscription.can_log_in(&mut postgres)? => {
-            return Err(Error::Unfit(format!(
-                "PostgreSQL still hears from tidepool; stop that, or name it in --from to have it closed ({error})"
-            )));
-        }
         Err(error) => {
             tell(News::Warning(&format!("tidepool is not closed, so keep it down ({error})")));
             return open_unproved(&mut postgres, subscription, &Guards::default(), tell);

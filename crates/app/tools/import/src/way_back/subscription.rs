@@ -1,7 +1,7 @@
 //! PostgreSQL's subscription: whom it follows, and how far it has come.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use postgres::error::SqlState;
 use postgres::types::PgLsn;
@@ -14,6 +14,7 @@ use crate::{Error, interruption};
 
 /// A worker that fails this often without getting further has met a change that it can't apply.
 const MOST_FAILURES: i64 = 4;
+const WATCH: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Subscription {
@@ -162,8 +163,22 @@ impl Subscription {
         Ok(postgres.query_one(sql, &[&self.id])?.get(0))
     }
 
+    /// A live one may take no new login, and an idle one sends nothing, so it tries both.
+    /// If the publisher `has_heir`, a login alone proves nothing, since it may be the heir's.
+    pub fn has_live_publisher(&self, postgres: &mut Client, has_heir: bool) -> Result<bool, Error> {
+        // A new worker's time is that of its start, but it has no position.
+        let sql = "SELECT max(last_msg_receipt_time) FROM pg_stat_subscription
+                   WHERE subid = $1 AND received_lsn IS NOT NULL";
+        let before: Option<SystemTime> = postgres.query_one(sql, &[&self.id])?.get(0);
+        if (before.is_some() || !has_heir) && self.can_log_in(postgres)? {
+            return Ok(true);
+        }
+        std::thread::sleep(WATCH);
+        Ok(before < postgres.query_one(sql, &[&self.id])?.get(0))
+    }
+
     /// Whether tidepool lets PostgreSQL in. The worker shows nothing of that while it is idle, stuck or disabled.
-    pub fn can_log_in(&self, postgres: &mut Client) -> Result<bool, Error> {
+    fn can_log_in(&self, postgres: &mut Client) -> Result<bool, Error> {
         let sql = "SELECT subconninfo FROM pg_subscription WHERE oid = $1";
         let connection: String = postgres.query_one(sql, &[&self.id])?.get(0);
         Ok(setup::subscribe_on_trial(postgres, &connection, SILENCE)?.is_none())
