@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 821: 794 fixed, 9 refused, 5 left, 13 no bug.
+Of 823: 796 fixed, 9 refused, 5 left, 13 no bug.
 
 ## SQL
 
@@ -393,7 +393,9 @@ Of 821: 794 fixed, 9 refused, 5 left, 13 no bug.
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
+| wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
+| promise | [A spilled transaction kept a deferrable key after ROLLBACK TO](spilled-transaction-keeps-a-deferrable-key.md) | fixed |
 
 ## moving
 

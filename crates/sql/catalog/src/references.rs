@@ -436,6 +436,10 @@ impl Index {
     /// For a key of a deferrable UNIQUE constraint that a row has just taken. If no other row has it, this locks it, and
     /// says that it needs no check: any later taker's will do. It never waits.
     pub async fn lock_if_free(&self, transaction: &Transaction, values: &[Value]) -> Result<bool> {
+        // ROLLBACK TO would not free the key again.
+        if transaction.has_spilled() {
+            return Ok(false);
+        }
         let at = RowKey { tree: self.tree, key: self.key_from(values) };
         let locked =
             transaction.latest_view().lock(&at, LockMode::Update, WaitPolicy::Skip).await?;

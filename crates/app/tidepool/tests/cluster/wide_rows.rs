@@ -65,3 +65,31 @@ fn a_list_of_wide_rows_is_locked_within_the_nodes_memory() {
 fn wide_rows_that_follow_narrow_ones_are_locked_within_the_nodes_memory() {
     lock_under_a_tight_limit(&[&[10; 40][..], &[2_000_000; 200]].concat());
 }
+
+#[test]
+fn a_row_that_grows_during_a_wait_does_not_make_the_waiter_take_a_new_one() {
+    let cluster = start("--nodes 2");
+    let [mut holder, mut waiter, mut other] = [0, 1, 0].map(|node| cluster.connect(node));
+    rows(
+        &mut holder,
+        "CREATE TABLE w (id int PRIMARY KEY, n int, body text); INSERT INTO w SELECT generate_series(1, 30), 0",
+    );
+    rows(&mut holder, "BEGIN; UPDATE w SET n = 5 WHERE id = 1");
+    let ids = Vec::from_iter((1..=30).map(|it| it.to_string())).join(",");
+    let update = std::thread::spawn(move || {
+        rows(&mut waiter, &format!("UPDATE w SET n = n + 1 WHERE id IN ({ids})"))
+    });
+    tidepool_testbed::eventually("it waits", || {
+        !rows(&mut other, "SELECT 1 FROM pg_locks WHERE NOT granted").is_empty()
+    });
+    for sql in [
+        "UPDATE w SET body = repeat('x', 1500000) WHERE id = 2",
+        "DELETE FROM w WHERE id = 30",
+        "INSERT INTO w VALUES (30, 100)",
+    ] {
+        rows(&mut other, sql);
+    }
+    rows(&mut holder, "COMMIT");
+    update.join().unwrap();
+    assert_eq!(rows(&mut other, "SELECT n FROM w WHERE id = 30"), ["100"]);
+}

@@ -379,6 +379,8 @@ impl Acquisition {
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
             let principal = asker.principal().or_else(|| asker.redeemed());
             let mut want = Want { is_claim, principal, ..item.want.clone() };
+            // A refusal for width would cost it its turn, and what it has learnt by waiting.
+            want.most_bytes.take_if(|_| self.queued_since.is_some());
             if asker.writes_intents && !want.is_blind() {
                 want.writer = asker.writer;
             }
