@@ -1,0 +1,246 @@
+# Verdicts on the records of `69d893fa`
+
+Its known items (K), warnings (W) and leads. The stalls and the 20 disagreements among its documents have none yet. Where a row differs from [the known issues](../../README.md#known-issues), those are newer.
+
+## Large
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K24, locks of wide rows pass the memory limit | fixed in part | `wide_rows::a_list_of_wide_rows_is_locked_within_the_nodes_memory` and `wide_rows_that_follow_narrow_ones…`. With 12 MB rows the peak fell from 895 to 270 MiB. Open: an UPDATE of rows of over 10 MB (`hangs/update_of_the_widest_rows_fails.py`) |
+| K41, the case of 2 MB rows has no test | fixed in part | The first of those tests, which restarts the node after the load (209 of 300 MiB). The old script locked right after the load, with the node at 245 MiB. That still failed 1 run of 7 in a test build |
+| A SERIALIZABLE purge of wide rows | open | `hangs/serializable_purge_of_wide_rows_fails.py`. No fix was tried. Read: locked leaves could be made hollow, but the commit's deletions would fill them all at once |
+| K25, a queue of spilling transactions | open | `a_longer_queue_of_spilling_transactions_drains_in_time`. No new fix was tried |
+| K55, slow FOR SHARE and upsert | not shown | On three saturated cores FOR SHARE of 1.3 million rows took 14.4 s, and of 150,000 2.4 s. An upsert of 14,542 scattered rows by the primary key took 0.4 s. Not tried: an upsert with more unique keys or children, and the request of 12 s |
+| K56, rolled-back intents stay; memory at the peak | not settled | After six kills of a spilling writer's node the table had no row, and `tidepool check` passed. The cluster still had 588 pages 15 s after a scan; we did not find out whose. Memory over a long time was not tried |
+| The cross: a COPY gets 40001 if DDL waits for it | fixed | `ddl_that_waits_for_a_copy_does_not_fail_it` |
+| The cross: a partition's deferrable key is an arbiter | fixed | the differential script `partitions.sql` |
+| Row 4's 22012 comes before row 2's 23505 | fixed | `the_first_row_at_fault_gives_the_error` |
+| DECLARE CURSOR runs a writing WITH | fixed | `a_cursor_may_not_write` |
+| `RETURNING old.tableoid` brings in no SELECT policy | fixed | `newer/features.sql`. Not tried through a view |
+| A STABLE function locks rows in a subquery | not shown | It gets 0A000 |
+| DO NOTHING at REPEATABLE READ does not wait | not shown | It waits, and gives 40001 |
+| A worker's handler, with DDL queued behind the leader | not shown | The sum over 40,000 rows was right, after 4.3 s |
+| Spilled composites swell | not shown | A sort of 120,000 composites with an enum of 2,000 labels, at a `work_mem` of 64 kB, added 12 MiB |
+| The table lock in place of key shares | fixed earlier | `a_batch_locks_just_its_parents_however_many_they_are` |
+| Another node between a Modify and its Lock | not shown | The cross's 32 writes on 28 tables |
+| A worker that binds a changed partition again | not shown | The cross's seven DDL statements on a partition. A new BEFORE trigger is not among them |
+| An exclusion constraint with no `=` is slow | no bug | The manual says so. 1,000, 2,000 and 4,000 rows took 1.8, 7.5 and 34 s |
+| A dead worker's later rows stay locked; demoted workers; a standby's workers; two releases; fields that serde skips | not tried | |
+| A standby accepts NOTIFY, LISTEN and LOCK; the audit of an inheritance child; `align_columns`; `Logs::merge`; `run_into`; the one upsert at REPEATABLE READ | not tried | |
+
+## Locks
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K13 and W6: a list of keys takes a later row | fixed | Tried again: the waiter left the new row alone. `racing/rows-of-its-own-moment.txt` passes. |
+| K13: a crowded row | open | `waiter_runs_as_if_it_came_later.py`. A snapshot before the wait would stall the chain. No fix was built. |
+| K13: a failed guard costs the place | fixed | `racing/failed-guard-before-a-wait.txt` |
+| K13: a GRANT or an eviction moves a waiter's snapshot | open | `waiters_snapshot_moves_after_a_grant.py`. No fix was tried. |
+| K37: 40P01 when a table's holder takes a stronger lock | fixed | `racing/stronger-table-locks.txt` |
+| K37: 40001 for moved rows, LATERAL unions and partition DDL; a row's waiters keep their order | not tried | They stay. The reasons are in `journal/races-against-postgresql.md`. |
+| K37: spilled rows stay locked after ROLLBACK TO; 53100 after a stall | not tried | |
+| K38: no client can tell overlapping increments from a wait | open | One can: a request with its commit in hand holds none of its claims while it waits. `commit_in_hand` in `waiter_runs_as_if_it_came_later.py`. No fix was tried. |
+| K51: a waiter takes another row after an eviction | not tried | Not run again since the review's 720 waiters. The opposite, a needless 40001, is open: `eviction_fails_a_waiter_for_a_fresh_row.py`. |
+| K57: a small ON CONFLICT insert holds a row while it waits | fixed | `racing/failed-guard-before-a-wait.txt` |
+| K57: partitions dropped one by one; two SHARE locks | open | `waits_where_postgresql_does_not.py` |
+| K57: REASSIGN OWNED and temporary objects | open | `reassign_skips_temporary_tables.py` |
+| K57: 40001 after a partition's rewrite | not tried | |
+| W4: a multi-row INSERT draws ahead of its wait | not shown | Three rows, waiting at the second, while the holder drew 4: they got 2, 3 and 5. |
+| W6: an IMMUTABLE function | not tried | It is among the answers' items. |
+| `Slot::users` is counted by hand | fixed | Replaced by `LockUse`; `together/lock-uses.txt`. The probes found no dropped lock of a foreign key. The join of over 256 rows was not tried. |
+| K49 for REVOKE | not tried | |
+| A CACHE sequence draws ahead of a wait | no bug | Seen again (1 after `setval` to 500). The manual promises no order with CACHE. |
+| A waiting batch has entered its later tables | open | `waits_where_postgresql_does_not.py`; also `duplicate_waits_for_a_later_table.py`. |
+| A WITH of FOR SHARE holds later rows while its UPDATE waits | open | Seen again. No script, and not compared with PostgreSQL, where it should depend on the plan. |
+| An update of a deferrable UNIQUE key lets FOR KEY SHARE in | open | Seen again. No script; listed as harmless, since no foreign key can refer to such a key. |
+| LOCK TABLE NOWAIT after a handover | fixed | `lock_ends.rs` passes; see `locks-end-one-by-one.md`. |
+| K50 by way of a split; the remainder of locks that end one by one | not tried | |
+| The remainder of a replaced parent | fixed | By reading: `early-check-refuses-a-new-parent.md` replaced that guess. `needless_refusals.rs` passes. |
+| Waived claims beyond place 128 | fixed | The planted `recall_misses_late_claims` is caught by seed 77. Not aimed at an eviction. |
+| Memory of a 15 MB row's versions; pruning at 128 MiB; K25 | not tried | |
+| Under `deferred`, a read by a unique key waits | open | `waits_where_postgresql_does_not.py` |
+| A function's `SET increments = deferred` is ignored | not shown | Two open transactions both called it, and neither waited. |
+| Two holders of an advisory lock in a drain | not tried | |
+| NOWAIT waits for a paused holder | open | `nowait_waits_for_a_paused_holder.py`. No new try: a time limit would bring back the wrong answer of `locks-end-one-by-one.md`. |
+
+## Copies
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| `promote` watches an abandoned folder | fixed | `gaps::a_promotion_needs_consent_while_commits_reach_its_own_series_beside_an_abandoned_one` |
+| `promote` passes over a backup that is under way | fixed | `gaps::a_promotion_needs_consent_while_an_idle_first_site_is_still_reading_its_rows` |
+| A standby with no kept note refuses its place | fixed | `gaps::a_standby_that_has_applied_no_segment_goes_on_without_its_old_series`. One of an earlier release still needs its old folder once |
+| A gap whose last turn exceeds 128 MiB | fixed | `gaps::a_standby_crosses_a_gap_in_which_a_large_transactions_rows_change_twice`. Over 128 MiB of changed definitions are still refused (read, not run) |
+| The test of a bucket's conditions has no timeout | fixed | `a_place_that_never_answers_the_test_of_its_conditions_is_given_up` |
+| The check of a base was loosened for all releases | fixed | `a_base_that_lacks_any_part_of_a_named_tree_is_refused` |
+| A short restart under load breaks the archive | fixed | `gaps::neither_commits_nor_the_archive_give_way_when_the_logs_fill_while_the_backup_is_away`, and the review's script |
+| Campaigns broke the archive into folders | fixed, for two causes | That test, and `gaps::all_nodes_can_be_evicted_at_once_and_join_again`. The campaigns were not run again |
+| The newest restore lacked an incomplete folder's commits | open, as W3 | After a gap nothing is restorable until the new base is complete. `restore` and `promote` name the folder. That campaign was not traced |
+| W3: a full stop leaves a gap | open | `copies/full_stop_leaves_a_time_that_cannot_be_restored.py`. A fix was designed and not built: journal/shelved-logs.md |
+| A clone at the original's addresses | open | `copies/clone_at_the_same_addresses_takes_the_place.py`. It can't be told from a documented move: journal/shelved-logs.md |
+| A failover slot is gone after a promotion (K5) | open | `copies/failover_slot_is_gone_after_a_promotion.py`. No fix was tried: the archive would have to carry the stream |
+| K5: full stores end all slots | no bug | It is the stated limit, and consumers get 55000. `full_disks` passes |
+| A note that is only owed keeps a backup from its place | not shown | `backup_refuses_its_own_place.py` passes. The window is still in the code |
+| K6: older readings are not read back | not tried | `archive_losses` passes, for the newest |
+| K15: a partition without a replica identity | open | The two `answers/*replica_identity.py`. No fix was tried |
+| K39: prepared DDL holds up other DDL | fixed | `shortages::prepared_definitions_count_towards_the_bound_and_hold_up_no_others` |
+| K40: a paused backup never archives again | not shown | Its test and the others that pause a backup passed, in one run on a very busy machine |
+| W10: changes of a dropped table, and rows inserted and deleted | no bug any more | Both are sent since events are recorded. Tried with a dropped table and a dropped partition |
+| A slot's memory for each increment; the capture's commits fill the logs | fixed | `the_log_does_not_keep_the_stream_of_a_commit_of_many_increments_in_memory` |
+| The reader maps a 128 MB stack for each batch | no bug | It is address space that is given back. After 100 readings a node's virtual size was the same, and 7 MiB more were resident |
+| PREPARE after `pg_export_snapshot`, or with a shared advisory lock | fixed | The scenario `two-phase/statements.txt` |
+| `lock_timeout` counts a wait for room in the log | fixed | `stuck_logs::a_wait_for_room_in_the_log_is_no_wait_for_a_lock` |
+| A promotion gives ids again | fixed earlier | `heirs::it_gives_no_id_of_a_transaction_that_it_lacks` |
+| `check` and a backup overlook a freed tree | fixed earlier | `live_trees::a_table_whose_tree_was_freed_fails_the_check_and_the_backup_until_it_is_dropped` |
+| The upgrade's session keeps `transaction_timeout` | no bug any more | It clears it (read, not run) |
+| A pause of all nodes starts a new folder | fixed | `gaps::all_nodes_can_be_evicted_at_once_and_join_again` |
+| Feed: an outbox's key is used again, or has EXCLUDE; a key changes beside an insert; a write before REPLICA IDENTITY NOTHING or RENAME; writes around DETACH, ATTACH, TRUNCATE and a rewrite | not shown | Ten such transactions gave the right events. No subscriber applied them |
+| `max_slot_wal_keep_size = -1` | open | `copies/slot_cannot_be_unlimited.py` |
+| Object ids of a prepared record after a wrap; a delegate's late note on a standby; a restore that pledges twice; the cluster's first id; LOCK and NOTIFY on a standby; `--keep` and broken readings or a slow standby; a diverged copy with another key | not tried | |
+| Feed: two publications of a root and its partition; a slow replay of a wide hot row; bulk writes behind a stalled capture; slots after `accept-loss`; advancing past an undecodable commit | not tried | |
+| The feed's leads on inlining, function calls and generated partitions | not tried | |
+| Unfinished work through two copies | added; it failed in one of six runs, not traced | `unfinished_work`: 8 kinds, 3 fates, 4 chains, rows and locks. It checks the collector's list, and does not wait for the collector |
+
+## Moving
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K11, W8: a superuser writes to the source after a cutover, or to tidepool after a return | fixed | `closed_sides::a_superuser_writes_only_to_the_side_that_is_open`. DDL, `nextval` and `session_replication_role = replica` still pass |
+| K11: `pg_hba.conf` is not carried | open, by design | It is named, and not carried: `the_addresses_to_which_the_source_limits_its_clients_are_named` |
+| K11, W2: writes to the first site after `promote` | fixed earlier, as far as the archive shows them | `a_promotion_needs_consent_while_the_first_site_is_in_use` (not run again here). Nothing fences the first site |
+| K18, W8: the target shows parts of transactions before the cutover | no bug | Read, not tried. Until the cutover only superusers and grantees get in (M4), and the manual says so |
+| W8: a plain import misses later writes | no bug | It copies one snapshot (M1) |
+| W8: only small tables are compared | fixed earlier | `a_cutover_compares_tables_of_any_size_and_leaves_the_source_open_if_one_differs` |
+| W9: old rights and unlogged rows return | fixed | `revoked_rights_and_old_passwords_return_only_with_consent`, `unlogged_rows_are_left_behind_only_with_consent`, `old_check_options_are_named`. Bodies of functions and views are not compared, and materialized views only get a warning |
+| K39: the rehearsal refuses a record of two types | fixed | `a_record_may_have_other_types_on_another_branch` |
+| `status` and the way back | fixed | `the_status_names_a_way_back_that_has_stopped_or_is_behind` |
+| Second reading of `769a15ab`: a quiet or slotless cluster stays open, a frozen one hangs the command, a failure leaves the subscription disabled | fixed | Three tests on accepting loss in `closed_sides.rs` |
+| The same: a domain's check runs as PostgreSQL's superuser | fixed | `comparing_policies_runs_no_roles_code_as_a_superuser` |
+| The same: grant options are not compared | no bug | tidepool has none, and the import names them |
+| Doubt: `69d893fa`'s slot name is not random | fixed | `no_one_goes_back_from_another_cluster_with_a_slot_of_the_same_name`, which makes such names by hand |
+| `go-back` cuts off other consumers unnamed | fixed earlier | Tried: it names the slot, and its changes could be read after the return |
+| `close` compares clocks of different nodes | fixed earlier | Read: it goes by process ids |
+| Ctrl-C of `go-back` leaves the subscription disabled | fixed earlier | It is dropped in the opening's transaction. `round_trip` stops it at four points |
+| A keyless table's 1.0 and 1.00 on the way back (two leads) | no bug in tidepool | Tried: PostgreSQL deletes the other row. `go-back` names the table and opens tidepool again. With `--skip-comparison` it goes unseen |
+| Powers of `numeric` differ from 18's, unnamed | no bug | Tried: the digits are PostgreSQL 15's. The import does not name it |
+| `pg_restore -j4` left two balances wrong | not tried | |
+| `pg_restore --clean` of a partitioned table | fixed | `a_partitioned_tables_keys_are_dropped_as_pg_restore_cleans_them` |
+| A second `backup --follow` ends the first | not tried | |
+| COMMIT PREPARED ends in 57014 or 53100 | not shown | It committed under a timeout of 1 ms with 100,000 rows, and of 200 ms with two stores paused for 0.7 s. Full disks were not tried |
+| Debezium's `read.only` snapshot and the feed's ids | not shown | On one node the feed's ids stayed above the snapshot's, also after 100 ids were rolled back. Neither a wrap nor Debezium was run |
+| `restart_lsn` equals `confirmed_flush_lsn` | not tried with Debezium | They are equal here, and differ on PostgreSQL |
+| Positions are denser than PostgreSQL's | no bug | Tried: on PostgreSQL a position plus its message's length passes later commits too (3,048 bytes in 216 positions) |
+| Leases and a paused machine | not tried here | It was taken up with `paused_vm_serves_stale_reads` |
+| `Archive::open` does not sync the parent | fixed | `each_directory_that_gains_an_entry_is_synced`, and `strace` before and after |
+| `is_transient` retries a lasting error for ever | fixed for `pg_dump` | `an_import_gives_up_if_only_pg_dump_cannot_connect`. A side that can't be reached is still waited for, as documented |
+| Known: new partitions in a circle | fixed | `the_rows_of_new_partitions_may_refer_to_each_other` |
+| Known: `--accept-loss` forces row security again | open | `accept_loss_undoes_a_migration.py`. No fix was built: to leave FORCE on needs `run_as_owner`, which runs owners' code as a superuser, or BYPASSRLS in every database |
+| Known: a second VACUUM FULL | open | `chore_at_the_source_ends_the_import.py`. No fix was built: to accept it would also accept a conversion of a table that is not compared in the pause |
+| Known: a materialized view fails the import at its end | open | `materialized_view_fails_the_import_at_its_end.py`. No fix was built: a rehearsal on empty tables would catch only that script's case |
+| Known: a way back stops at a TRUNCATE or a dropped column | open | `way_back_stops_at_a_truncate_or_a_dropped_column.py`. No fix was tried. `status` now names a stop |
+| Known: `system_user` stops pg_dump 15 | open | `one_object_stops_pg_dump.py`. No fix was tried; the parser's grammar reserves the word |
+| The manual's out-of-date statements | fixed | Publications, REPLICA IDENTITY, the standby's rate, the backup's terms, a subscriber's policies, watching a way back. Left: the paragraph on copied disks, single runs in the README, and hashes in CHANGELOG.md |
+
+## Stores
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K3, W1: three stores, the third away, no node left | open, no fix possible | The disks are bit for bit those of an earlier power cut: store `old_disks` |
+| K3: four stores or more, in any order of starting | fixed | Store `operator::the_status_says_so_when_something_is_lost`, 700 seeds. A witness that the disks take for dead stops the cluster only when it is back: `late_evidence` |
+| K3: a step back of under 100 ms | open, no fix possible | No survivor has anything that differs (journal/late-evidence.md). Not tried again |
+| K3: a late node, and the old disk is a former holder's | not tried | journal/late-evidence.md still lists it as not noticed |
+| K9: `--trust-old-files` | open, no fix possible | Format 3 has no mark, so the bytes are the same. It is refused without the flag: store `format_3`, which passes. No new attempt |
+| K26: restless leader among 204 stores | open, not traced (no test) | On four shared cores, 60 idle stores kept one leader for 45 s, and in a second run changed it once during `init`. 102 and 204 starved those cores, and `init` did not finish; 102 changed leaders every few seconds, before these fixes too |
+| K28: a pause, then a death | open, no safe fix for three stores | `paused_store_then_a_death.py`. Store `write_off::a_written_off_store_that_returned_by_one_peer_would_lose_commits_to_one_bad_disk`. A fix for four stores or more was not tried |
+| K29: commits that fit only one by one | fixed | Cluster `full_disks::commits_that_fit_only_one_by_one_succeed_or_are_refused` |
+| K53: no witness file on a full disk | fixed | Cluster `full_disks::a_store_that_starts_on_a_full_disk_makes_its_witness_files` |
+| K53: a small store under many shards | not tried | The review's four cold starts did not show it |
+| Lead: the margin counts a successor | fixed | Store `operator::a_store_can_be_lost_when_the_status_says_so` |
+| Lead: `check` gets no response for one slice | fixed | The test in `check/src/copies.rs`. Not shown on a real cluster |
+| Lead: `review_doubts` and an old map | fixed (earlier) | Store `late_evidence::an_empty_disk_that_first_hears_an_old_map_is_still_a_bad_one` |
+| Lead: `accept_loss` gives up more than it names | fixed (earlier) | Store `accepting_loss::giving_up_a_store_accepts_no_bad_disks_elsewhere` |
+| Lead: a zone over 77% full | fixed | Store `healing::a_zone_that_is_back_gets_its_share_though_that_fills_most_of_it` |
+| Lead: an empty store lists no living store but itself | no bug | Tried both ways: it waits, the status names it, and the others heal. It knows no address to ask, and the manual says to keep one in `--stores` |
+| Lead: a death during a removal | no bug | Tried: commits went on, none was lost, and the removal ended once the store was back. Three copies need three stores |
+| Lead and doubt: "Ready for `tidepool upgrade`" while down | fixed | Cluster `missing_stores::the_status_names_the_step_for_two_missing_stores_and_its_risk` |
+| Doubt: seed 580 leaves no leader | no bug, by reading | openraft lets a removed voter stand until its removal is committed. Only the simulator's stand-in did not, and it now does. The old seed was not replayed |
+| Doubt: a new process adopts another cluster | no bug | Shown, with one secret for both and an address of the list taken over. A list whose other stores have moved looks the same, and must work |
+| Doubt: a late witness's Raft log | fixed | `voters::a_late_store_whose_log_has_outgrown_that_of_two_old_disks_takes_theirs` |
+| Doubt: seed 3040079 gets 53100 | not tried | |
+
+## Access
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K7, W14: the trail fails open | fixed | `audit_trail`: `a_full_log_…`, `a_commit_whose_record_…`, `relatives_statistics_…` |
+| K8, W12: no TLS with a bare command line | fixed | `strangers::off_loopback_tls_is_required_or_its_lack_is_shown` |
+| The rest of K8, W12, W13 and W14 | no bug | [Nothing leaks under default settings](../caveats-about-access.md) |
+| K10: lax rights | fixed | `rights::what_postgresql_denies_is_denied`, `hidden_values::tableoid_and_…` |
+| A denial's line has no text after a long comment | no bug | Seen again. It names the role, the client and the table, and nothing was done |
+| Logs and `tidepool.env` readable by all | fixed | Both have mode 0600 |
+| A refused CREATE SUBSCRIPTION or USER MAPPING logs its password | fixed | `cluster/passwords.rs`; tried again |
+| A publication's new owner, another database's slot, a stored setting with a dot | fixed | `rights::what_postgresql_denies_is_denied` |
+| `RETURNING 1` on a view with an INSTEAD OF trigger needs SELECT | open | Seen again. Stricter than PostgreSQL, and has no test |
+| `SET app.key = secret` in the statistics; CREATE TABLE AS EXECUTE logs a password | fixed | `no_constant_survives`, `audit_trail::a_password_is_hidden_…` |
+| DISCARD ALL fails by a timeout | no bug | By reading: any passing failure of a reset ends the connection (`resets.rs` tests others) |
+| `pg_read_all_stats` may use the console | no bug | It can read the same in SQL |
+| Confined code uses its caller's cursors and advisory locks | fixed | `confinement::confined_code_leaves_…` |
+| `old.tableoid` through a view | fixed | `hidden_values::tableoid_and_…` |
+| A password that nothing calls one is logged | open | `audit_logs_a_password_that_is_not_called_one.py`. It is an ordinary value when it is logged, so only hiding all literals would help |
+| A restored trigger runs as its table's owner | open | `restored_trigger_escapes_confine_code.py`. pg_dump has no place for its maker, and guessing one from the grants would break owners' own triggers |
+
+## Schema
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| Each migration against each use | not shown | `migration_pairs`, all 2,550 pairs in both orders. In 15 an older snapshot found a truncated or replaced table empty, as PostgreSQL documents. No cursors, dumps or second migrations among the uses |
+| An older snapshot's upsert gets 40001 after REINDEX; a temporary view after ATTACH; a foreign key dropped and added | open | `needless_errors_around_a_migration.py` |
+| ATTACH with an incomplete ONLY index makes the root's constraint invalid | not shown | Three levels of partitions: the root's index stayed valid, and a duplicate got 23505 |
+| DROP SCHEMA fails after LIKE lost a function | not tried | LIKE no longer loses it |
+| An uncommitted view keeps an index's old name | fixed | `beside_ddl::a_view_that_is_not_yet_committed_…` |
+| An enum variable after ADD VALUE and COMMIT | fixed | Shows on `69d893fa`, and no longer does |
+| Two SHARE locks wait for each other; REASSIGN OWNED passes over temporary objects | open | Seen, and in [the doubts](../doubts.md). Neither changes an answer; no test |
+
+## Answers
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| A row's field loses its domain | fixed | `domains-in-calls.txt` |
+| An IMMUTABLE reader sees a later commit | fixed | `immutable-readers.txt` |
+| ROW_COUNT misses a NULL | fixed | `rows-of-expressions.txt` |
+| A write of no partitions needs a replica identity | fixed | `partitions_that_a_statement_does_not_rule_out_...`; no needless refusal in 1,200 random writes |
+| A write of no rows ignores a replica identity | fixed for simple conditions, open for others | The same test; 509 of PostgreSQL's 718 refusals. `invalid_statement_is_run.py` |
+| An upgrade keeps a call's old type | fixed | `its_indexes_and_materialized_views_take_the_wider_type_of_a_call` |
+| An upgraded `%TYPE` signature | fixed | `its_functions_are_found_by_the_text_that_made_them` |
+| A restored virtual column | fixed | `a_virtual_column_comes_back_as_one` |
+| An old index on `round(eur)`, or on a renamed column of a domain | not shown | `its_indexes_agree_with_calls_that_a_domain_now_decides` passes on `4ac9e867` too. A stored call keeps its built-in, and a rename respells the text |
+| Old indexes on functions with mended queries | fixed | `its_indexes_on_functions_with_mended_queries_are_rebuilt`. It still goes by a body's words |
+| An old index or column that follows DateStyle | lookups fixed, and the check names it; duplicates and the dump open | `its_indexes_that_follow_the_styles_...`; `upgrade_leaves_old_definitions.py` |
+| A failed rebuild leaves a stale unique index in charge | open | `upgrade_leaves_old_definitions.py`. No fix was tried: 55000 would stop writes to sound tables again |
+| An upgraded view prints a call without its domain's cast | open | `upgrade_leaves_old_definitions.py`. Its text calls another overload |
+| A volatile aggregate within an ORDER BY key is shared | open | `order_by_shares_a_volatile_aggregate.py`. Plain calls run as often as in PostgreSQL |
+| The binder weighs the subtree at each level | no bug | Only time, and bounded by the limits on depth and parts: 200,000 parts 1,400 deep took 0.8 to 2.9 s, and 0.65 to 2.9 s one deep |
+| A subquery stops guarding a LATERAL item | not shown | The lead's query answers as PostgreSQL 18 |
+| A nested WITH under NOT MATERIALIZED, or in an unread column | fixed | `unread-subqueries.txt` |
+| Inlining: an updatable `f(a)`, an ungrouped argument, ROLLUP of equal arguments | not shown | Each answers as PostgreSQL 18 |
+| `text_pattern_ops` on `citext` | fixed for new indexes | `classes-of-other-types.txt`, `scripts/extensions.sql` |
+| The order of `hstore` | no bug | It does differ. PostgreSQL gives that order no meaning, and ours is in stored keys |
+| A running function, or a prepared statement, across RENAME VALUE | open, no test | Both seen. The variable prints the old label, and the statement reads its literal anew |
+| `from_sql`; a default's zone; `security_barrier=false`; a sequence's UNLOGGED; `current_schema()` of an unused `pg_temp`; 23505 in REFRESH | open, no test | All seen. No row of a user's table differs |
+| A stored value meets its domain's check again | open, no test | Seen, also in `SET x = x` and INSERT ... SELECT under a NOT VALID check. It is an error, and not silent |
+| An IMMUTABLE call with constants is not folded; BETWEEN computes its operand once | no bug | Seen. PostgreSQL's counts come from its planning and rewriting |
+| A polymorphic literal is checked against a domain | no bug | Seen with a function in SQL, whose unused argument PostgreSQL drops by inlining |
+| A partition's NEW as its parent's row | fixed | `rows-of-partitions.txt` |
+| An enum variable after ADD VALUE and COMMIT; a volatile row with an ICU field as a sort key | not shown | One try each, equal to PostgreSQL |
+| A first domain makes an old unique index refuse writes; the check's 42704 | not shown | One try each, after an upgrade from `69d893fa` |
+| `power`, `width_bucket`, an interval's quarter, `to_char` | no bug | Equal to PostgreSQL 15, or 0A000 |
+| The protocol's leads: late failures, binary `name`, BINARY cursors, CALL in a pipeline, SET between fetches, a demotion; gaps in `serial` | not tried | |
+| K46, the regression replay | fixed | Each excuse now allows one recorded answer, another order, or for oids and plans other rows in the same columns. The 83 under order, volatility, limits and failed indexes were read: one hid a repeated call in ROWS FROM (`unread-subqueries.txt`). Those about catalogs were recorded unread |
+| K46, isolation specs, Rails and Django | not tried | |
+| W7, a plain dump changes the order of text | no bug | Not run. Such a dump does not hold its database's collation, so nothing that restores it can know |
+| W11, `uuidv7()` | fixed | `own-newer-functions.txt` |
+| W11, an old row that its CHECK turns down; a copied cluster's backup | not tried | |
+| The check lacks a role's `search_path` | fixed | `an_index_is_checked_with_its_owners_search_path` |
+| DDL with a pending check; SELECT INTO under EXECUTE | fixed | `ddl-before-deferred-checks.txt`, `rows-of-expressions.txt` |
+| K36 | open | `valid_statement_gets_another_error.py`; 92 and 113. No fix was tried |
+| Queries with effects, windows, grouping sets, views and functions | not shown | `no_rewrite_changes_an_answer_or_how_often_a_function_runs`, and 6,000 more. PostgreSQL is the only oracle; there is no switch for the rewrites |
