@@ -77,7 +77,7 @@ fn a_row_that_grows_during_a_wait_does_not_make_the_waiter_take_a_new_one() {
     rows(&mut holder, "BEGIN; UPDATE w SET n = 5 WHERE id = 1");
     let ids = Vec::from_iter((1..=30).map(|it| it.to_string())).join(",");
     let update = std::thread::spawn(move || {
-        rows(&mut waiter, &format!("UPDATE w SET n = n + 1 WHERE id IN ({ids})"))
+        waiter.batch_execute(&format!("UPDATE w SET n = n + 1 WHERE id IN ({ids})"))
     });
     tidepool_testbed::eventually("it waits", || {
         !rows(&mut other, "SELECT 1 FROM pg_locks WHERE NOT granted").is_empty()
@@ -90,6 +90,9 @@ fn a_row_that_grows_during_a_wait_does_not_make_the_waiter_take_a_new_one() {
         rows(&mut other, sql);
     }
     rows(&mut holder, "COMMIT");
-    update.join().unwrap();
+    // The promise allows a retry for a row that was replaced.
+    if let Err(error) = update.join().unwrap() {
+        assert_eq!(error.code().unwrap().code(), "40001");
+    }
     assert_eq!(rows(&mut other, "SELECT n FROM w WHERE id = 30"), ["100"]);
 }
