@@ -11,6 +11,7 @@ use tidepool_cache::{Action, Ticket};
 use tidepool_protocol::{EngineError, Request, STOP_PATIENCE};
 
 use crate::services::Services;
+use crate::standing::NO_LOG;
 use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
 
@@ -74,6 +75,11 @@ impl Transaction {
         };
         if let Some((reason, _)) = stop.filter(|(_, since)| now - *since > stop_patience) {
             return Some(Due::Failure(reason));
+        }
+        // Nothing has been appended, so `stall` knows nothing of this wait for the log.
+        let for_space = asked_at.and(shard.log.space.waiting_since(self.id.number));
+        if for_space.is_some_and(|since| now - since > shard.config.patience) {
+            return Some(Due::Failure(EngineError::NotServing(NO_LOG)));
         }
         // There is no `_`, so that a new kind of wait must be given its bound here.
         let is_overdue = match &self.work {

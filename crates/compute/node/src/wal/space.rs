@@ -50,6 +50,12 @@ impl Space {
         (state == State::Taken).then_some(true)
     }
 
+    /// Since when the stores owe the answer that this transaction's commit waits for, or waits behind.
+    pub fn waiting_since(&self, transaction: u64) -> Option<Moment> {
+        let state = self.bookings.get(&transaction)?.state;
+        (self.is_asking && matches!(state, State::Wanted | State::Asked)).then_some(self.asked.1)
+    }
+
     pub fn wants_to_ask(&self) -> bool {
         !self.is_asking && self.bookings.values().any(|it| it.state == State::Wanted)
     }
@@ -60,10 +66,10 @@ impl Space {
         now: Moment,
         is_unlogged: impl Fn(u64) -> bool,
     ) -> Option<StorageCommand> {
+        self.bookings.retain(|transaction, _| is_unlogged(*transaction));
         if self.is_asking || (self.bookings.is_empty() && self.asked.0 == 0) {
             return None;
         }
-        self.bookings.retain(|transaction, _| is_unlogged(*transaction));
         let open = self.bookings.values().filter(|it| it.state != State::Refused);
         let bytes = open.map(|it| it.bytes).sum();
         let is_due =

@@ -219,7 +219,9 @@ impl Cluster {
 
     fn keeps_waiting(&mut self, from: Incarnation, command: &StorageCommand) -> bool {
         match command {
-            StorageCommand::Append { .. } => self.stalled_logs.contains(&from.0),
+            StorageCommand::Append { .. } | StorageCommand::SetAside { .. } => {
+                self.stalled_logs.contains(&from.0)
+            }
             StorageCommand::ReadPage { page } => self.unreadable == Some(page.tree),
             StorageCommand::WritePage { page, .. } => {
                 self.hastened.remove(page).unwrap_or_default() < self.least_urgency
@@ -252,6 +254,7 @@ impl Cluster {
                 StorageEvent::Durable { end: index + 1 }
             }
             StorageCommand::Seal { log } => StorageEvent::Sealed { log },
+            StorageCommand::SetAside { .. } => StorageEvent::SetAside { is_granted: true },
             StorageCommand::ReadLog { log, .. } => {
                 let entries = self.logs.get(&log).cloned().unwrap_or_default();
                 StorageEvent::LogRead { log, entries, next: None }

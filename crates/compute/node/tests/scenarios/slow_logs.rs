@@ -34,3 +34,19 @@ fn an_interrupted_commit_tells_an_outcome_that_comes_soon() {
     cluster.stalled_logs.clear();
     assert_eq!(cluster.answer(writer), Ok(Reply::Committed));
 }
+
+#[test]
+fn a_commit_waits_no_longer_for_space_to_be_set_aside_than_for_its_log() {
+    let mut cluster = Cluster::start(3, |_| {});
+    cluster.stalled_logs = vec![2];
+    cluster.node(2).note_room(1000);
+    let (writer, began) = (cluster.begin(2), cluster.now);
+    let answer = cluster.ask(writer, commit([put(0, 1)]));
+    assert!(matches!(answer, Err(EngineError::NotServing(_))), "{answer:?}");
+    assert_eq!((cluster.now - began).as_secs(), 10);
+    cluster.end(writer);
+    cluster.stalled_logs.clear();
+    cluster.rest();
+    cluster.commit(2, [put(1, 1)]);
+    assert_eq!(cluster.read_latest(1, 0), None);
+}
