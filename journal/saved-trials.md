@@ -6,7 +6,7 @@
 |---|---|
 | Always wait for every member | Each power cut beside a dead store would need an operator, against the manual |
 | Wait for every member if a peer has lost data | Two stores that restart beside a third that serves would wait too |
-| **The same, unless some peer serves** | It takes a dead store, a cold start and a lost disk together. The guess that no narrower rule exists [was wrong](bugs/cold-start-waits-for-a-dead-store.md) |
+| **The same, unless some peer serves** | It takes a dead store, a cold start and a lost disk together. A narrower rule was tried, and [lost commits](bugs/cold-start-serves-before-its-witness.md) |
 | Have the witness speak before it listens | It may reach the old store last, or restart first |
 | Pass every run's end around among all stores | Each message would grow with stores times runs |
 | **Keep the ends of a store's last twelve runs, and tell only that store** | At most 15 counts in a message. A store tells only four of its own, so new runs can't push out the forgotten ones at first contact |

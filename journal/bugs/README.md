@@ -8,6 +8,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
 Of 823: 796 fixed, 9 refused, 5 left, 13 no bug.
+Of 812: 784 fixed, 9 refused, 6 left, 13 no bug.
 
 ## SQL
 
@@ -869,6 +870,7 @@ Of 823: 796 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [`accept-loss --without N` also accepted two bad disks, in any slice](accept-loss-gives-up-more-than-it-names.md) | fixed |
 | loss | [`accept-loss` skipped a whole store that an earlier command had given up](accept-loss-skips-a-store-that-is-back.md) | fixed |
 | loss | [`accept-loss --without N` lost commits that a running store had](accept-loss-skips-the-former-holder.md) | fixed |
+| loss | [A cold start on two bad disks served before a witness that was in service](cold-start-serves-before-its-witness.md) | fixed |
 | loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
 | loss | [A witness that came late did not stop two bad disks](late-witness-goes-unheard.md) | fixed |
@@ -882,7 +884,7 @@ Of 823: 796 fixed, 9 refused, 5 left, 13 no bug.
 | loss | [A cold start on two bad disks did not wait for a witness that had once been away](witness-that-was-away-not-awaited.md) | fixed |
 | loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
-| stop | [After a power cut and one lost disk, the cluster waited for a store that had died before](cold-start-waits-for-a-dead-store.md) | fixed |
+| stop | [After a power cut and one lost disk, the cluster waited for a store that had died before](cold-start-waits-for-a-dead-store.md) | left |
 | stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
 | stop | [Copies of a cluster that was stopped in handovers never started](copied-in-a-handover-never-starts.md) | fixed |
 | stop | [A cut between two of three zones stopped every node](cut-between-two-zones.md) | fixed |
@@ -925,6 +927,7 @@ Of 823: 796 fixed, 9 refused, 5 left, 13 no bug.
 | promise | [Full stores put a node on probation](full-stores-put-a-node-on-probation.md) | fixed |
 | promise | [On full disks, only the first abandoned tree was freed](garbage-stays-on-full-disks.md) | fixed |
 | promise | [A store whose disk hung was shown as serving](hanging-disk-shows-as-serving.md) | fixed |
+| promise | [A large commit waited two minutes for a log whose stores were down](large-commit-waits-for-a-dead-log.md) | fixed |
 | promise | [Nothing was healed while the leader's disk was full or hung](leader-with-a-bad-disk-stops-healing.md) | fixed |
 | promise | [Spaces in a list of stores made a healthy cluster look down](list-of-stores-with-spaces.md) | fixed |
 | promise | [On full disks, LISTEN failed, though reads are promised to go on](listen-fails-on-full-disks.md) | fixed |

@@ -253,13 +253,6 @@ impl StoreMap {
         self.all_placements().any(|(.., placement)| placement.role_of(store).is_some())
     }
 
-    /// The members that hold nothing, if three hold everything. Only these could vouch for the last disk of the three.
-    pub fn last_witnesses(&self) -> Vec<StoreId> {
-        let members = self.members().map(|(store, _)| store);
-        let holding = members.clone().filter(|it| self.has_role(*it)).take(COPIES + 1).count();
-        members.filter(|it| holding <= COPIES && !self.has_role(*it)).collect()
-    }
-
     pub fn lot_of_page(&self, page: PageId) -> Lot {
         // Each group that was added took an equal share from all before it.
         let takes = |group: &u64| {

@@ -18,7 +18,7 @@ use tidepool_membership::{
 };
 use tidepool_net::{Addresses, Dialer, Greeting, Link, Party, Secret, Service, now};
 use tidepool_store_client::StoreMap;
-use tidepool_store_client::map::FEW_STORES;
+use tidepool_store_client::map::{COPIES, FEW_STORES};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -360,8 +360,13 @@ impl Plane {
             }
             let (map, has_heard) =
                 (self.map(), |store| store == self.me() || records.contains_key(&store));
+            let has_witnesses = self.are_few() && map.members().count() > COPIES;
             let answers = Answers {
-                witnesses: if self.are_few() { map.last_witnesses() } else { Vec::new() },
+                witnesses: map
+                    .members()
+                    .filter(|_| has_witnesses)
+                    .map(|(store, _)| store)
+                    .collect(),
                 running: running.clone(),
                 are_all: map.cluster.is_some() && map.members().all(|(store, _)| has_heard(store)),
                 records: records.clone(),

@@ -7,8 +7,8 @@
 //! Who the voters are is in the most recent log. Had they changed since, one of them would have a later log. It takes all
 //! of them, since the one that is not heard may be that candidate or leader.
 //!
-//! A store that was taken out of the voters is not waited for, unless it could still be elected. But a cold start that rests on
-//! one voter's record waits for the last witnesses, as logs and pages do.
+//! A store that was taken out of the voters is not waited for, unless it could still be elected. But a cold start beside an
+//! empty voter waits for every store, as logs and pages do.
 //!
 //! **A quorum that runs has the last word.** After two bad disks it may have gone on from a log that a late store has outgrown.
 //! Raft can't bring two such logs together, so that store drops its own, as if its disk were empty.
@@ -91,11 +91,8 @@ pub(crate) fn recover(
     let awaited = &voters | &voting().flat_map(voters_in).filter(could_be_elected).collect();
     let with_own = voting().chain(voters.contains(&me.0).then_some(own));
     let blank = with_own.filter(|record| record.last_log_id().is_none()).count();
-    let rests_on_one = answers.running.is_empty()
-        && newest.last_log_id().is_some()
-        && blank > 0
-        && blank + 1 >= voters.len();
-    let witnesses = answers.witnesses.iter().filter(|_| rests_on_one).map(|store| store.0);
+    let needs_all = answers.running.is_empty() && newest.last_log_id().is_some() && blank > 0;
+    let witnesses = answers.witnesses.iter().filter(|_| needs_all).map(|store| store.0);
     let awaited = &awaited | &witnesses.collect();
     let unheard =
         awaited.into_iter().map(StoreId).filter(|it| *it != me && !others.contains_key(it));

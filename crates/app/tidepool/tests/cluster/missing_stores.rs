@@ -78,9 +78,22 @@ fn start_cold_with_a_lost_disk(cluster: &Cluster, living: &[&str]) {
 }
 
 #[test]
-fn a_cold_start_beside_a_lost_disk_waits_for_a_dead_store_only_if_it_rests_on_one_disk() {
+fn a_cold_start_beside_a_lost_disk_elects_no_one_until_a_dead_store_is_given_up() {
     let cluster = start("--stores 4 --nodes 1 --threads 1");
-    let expect_the_row = || {
+    let give_up = |dead: &str| {
+        await_text(&cluster, &format!("accept-loss --without {dead} "));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        let status = status(&cluster);
+        assert!(
+            status["stores"].as_array().unwrap().iter().all(|it| it["leads"] == false),
+            "{status}"
+        );
+        succeed(&mut cluster.tidepool(&[
+            "accept-loss",
+            "--commits-may-be-lost",
+            "--without",
+            dead,
+        ]));
         cluster.wait_until_ready("node0");
         assert_eq!(rows(&mut cluster.connect(0), "SELECT n FROM t"), ["1"]);
     };
@@ -96,17 +109,12 @@ fn a_cold_start_beside_a_lost_disk_waits_for_a_dead_store_only_if_it_rests_on_on
     // Before its share is rebuilt, and after.
     for _ in 0..2 {
         start_cold_with_a_lost_disk(&cluster, &["store2", "store0", "store1"]);
-        expect_the_row();
+        give_up("3");
         await_margin();
     }
 
     cluster.kill("store0");
     await_text(&cluster, "hold all that store 0 acknowledged");
     start_cold_with_a_lost_disk(&cluster, &["store2", "store1"]);
-    await_text(&cluster, "accept-loss --without 0,3 ");
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    let status = status(&cluster);
-    assert!(status["stores"].as_array().unwrap().iter().all(|it| it["leads"] == false), "{status}");
-    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "0,3"]));
-    expect_the_row();
+    give_up("0,3");
 }

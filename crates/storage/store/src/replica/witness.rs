@@ -5,16 +5,15 @@
 //!
 //! Any one of them may be the only one that knows. So a boot beside a peer that is not whole waits for all, but for
 //! those that their own peers have written off. In a cold start that costs nothing, since those peers wait too.
-//! But only the disks on trial say who is written off. So if a single one is left of all that were in service, it also
-//! waits for the stores that hold nothing, which no one else would miss.
+//! But only the disks on trial say who is written off. So if one of them is known to be bad, and no peer serves, it waits for all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidepool_base::{StoreId, planted};
+use tidepool_store_client::COPIES;
 use tidepool_store_client::map::{FEW_STORES, Placement};
 use tidepool_store_client::protocol::{Progress, is_written_off};
-use tidepool_store_client::{COPIES, Seat};
 
 use super::Replica;
 use super::share::Share;
@@ -63,28 +62,17 @@ impl Replica {
         if self.doubts.has_lost_data || planted!(witness_not_awaited) {
             return None;
         }
-        let last = self.rests_on_one_disk(at_work).then(|| self.map.last_witnesses());
-        self.counts.witnesses.iter().copied().find(|&witness| {
-            !self.has_word_of(witness)
-                && !self.attendance.get(witness).is_some_and(|it| it.is_given_up)
-                && (last.as_ref().is_some_and(|it| it.contains(&witness))
-                    || self.is_needed_by_its_peers(witness, at_work))
-        })
-    }
-
-    /// Whether, in a cold start, one holder has lost data and another had been written off.
-    fn rests_on_one_disk(&self, share: &Share) -> bool {
-        let has_lost_data = |peer| {
+        let has_lost_data = |(_, peer)| {
             self.attendance
                 .get(peer)
                 .is_some_and(|it| it.start.is_on_trial && it.start.doubts.has_lost_data)
         };
-        let is_good = |&(seat, holder): &(Seat, StoreId)| {
-            !has_lost_data(holder) && !is_written_off(share.latest_boot(seat))
-        };
-        share.peers().any(|(_, peer)| has_lost_data(peer))
-            && !share.has_serving_peer()
-            && share.placement.holders().enumerate().filter(is_good).count() <= 1
+        let needs_all = at_work.peers().any(has_lost_data) && !at_work.has_serving_peer();
+        self.counts.witnesses.iter().copied().find(|&witness| {
+            !self.has_word_of(witness)
+                && !self.attendance.get(witness).is_some_and(|it| it.is_given_up)
+                && (needs_all || self.is_needed_by_its_peers(witness, at_work))
+        })
     }
 
     /// Counts are passed on, so it is enough that another store has heard it since this one started.

@@ -62,6 +62,8 @@ fn a_cold_start_waits_for_no_witness_that_had_been_written_off() {
         let (mut cluster, away) = with_a_zone_down(stores);
         let rest = Vec::from_iter(cluster.stores().into_iter().filter(|it| !away.contains(it)));
         rest.iter().for_each(|store| cluster.boot(*store));
+        cluster.run(2000);
+        rest.iter().for_each(|store| cluster.accept_loss(*store, &[D]));
         cluster.run_until(|it| rest.iter().all(|store| it.status(*store).is_ready()));
     }
 }
@@ -224,15 +226,17 @@ fn with_a_witness_that_was_away(
 
 #[test]
 fn a_cold_start_beside_a_lost_disk_waits_for_a_witness_that_was_away() {
-    let mut cluster = with_a_witness_that_was_away(Disk::Empty, false, true, 0);
-    assert_eq!(try_to_read(&mut cluster), None);
-    assert_eq!(cluster.status(B).pages.condition, Condition::WaitingFor(StoreId(3)));
-    cluster.boot(D);
-    cluster.run_until(|it| is_bereft(it, A) && is_bereft(it, B));
+    for misses_c in [false, true] {
+        let mut cluster = with_a_witness_that_was_away(Disk::Empty, false, misses_c, 0);
+        assert_eq!(try_to_read(&mut cluster), None);
+        assert_eq!(cluster.status(B).pages.condition, Condition::WaitingFor(StoreId(3)));
+        cluster.boot(D);
+        cluster.run_until(|it| is_bereft(it, A) && is_bereft(it, B));
+    }
 }
 
 #[test]
-fn one_bad_disk_makes_no_cold_start_wait_for_a_store_that_was_dead_before() {
+fn beside_one_bad_disk_a_store_that_was_dead_before_is_given_up_without_loss() {
     for (stores, is_healed) in [4, 5, 7].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         for disk in [Disk::Old, Disk::Empty] {
             let mut cluster = Cluster::with(stores, 0);
