@@ -7,8 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 823: 796 fixed, 9 refused, 5 left, 13 no bug.
-Of 812: 784 fixed, 9 refused, 6 left, 13 no bug.
+Of 825: 797 fixed, 9 refused, 6 left, 13 no bug.
 
 ## SQL
 

@@ -39,6 +39,7 @@ fn an_interrupted_commit_tells_an_outcome_that_comes_soon() {
 fn a_commit_waits_no_longer_for_space_to_be_set_aside_than_for_its_log() {
     let mut cluster = Cluster::start(3, |_| {});
     cluster.stalled_logs = vec![2];
+    cluster.step_time *= 5;
     cluster.node(2).note_room(1000);
     let (writer, began) = (cluster.begin(2), cluster.now);
     let answer = cluster.ask(writer, commit([put(0, 1)]));

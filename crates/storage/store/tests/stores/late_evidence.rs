@@ -62,8 +62,6 @@ fn a_cold_start_waits_for_no_witness_that_had_been_written_off() {
         let (mut cluster, away) = with_a_zone_down(stores);
         let rest = Vec::from_iter(cluster.stores().into_iter().filter(|it| !away.contains(it)));
         rest.iter().for_each(|store| cluster.boot(*store));
-        cluster.run(2000);
-        rest.iter().for_each(|store| cluster.accept_loss(*store, &[D]));
         cluster.run_until(|it| rest.iter().all(|store| it.status(*store).is_ready()));
     }
 }
@@ -253,6 +251,8 @@ fn beside_one_bad_disk_a_store_that_was_dead_before_is_given_up_without_loss() {
             let rest = Vec::from_iter(cluster.stores().into_iter().filter(|it| *it != D));
             rest.iter().for_each(|store| cluster.boot(*store));
             cluster.boot_from(A, if matches!(disk, Disk::Old) { old } else { Default::default() });
+            cluster.run(2000);
+            rest.iter().for_each(|store| cluster.accept_loss(*store, &[D]));
             cluster.run_until(|it| rest.iter().all(|store| it.status(*store).is_ready()));
             assert_eq!(try_to_read(&mut cluster).as_deref(), Some("saved"));
         }
