@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 825: 797 fixed, 9 refused, 6 left, 13 no bug.
+Of 826: 797 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -903,6 +903,7 @@ Of 825: 797 fixed, 9 refused, 6 left, 13 no bug.
 | stop | [A store that was upgraded on a full disk could not tell a bad sector](no-witness-file-on-a-full-disk.md) | fixed |
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |
+| stop | [A store that was paused does not serve again if another dies](paused-store-then-a-death.md) | left |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |
