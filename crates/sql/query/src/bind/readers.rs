@@ -5,12 +5,9 @@
 use std::collections::BTreeSet;
 
 use pg_query::protobuf::Token;
-use tidepool_catalog::{Catalog, Function, ObjectId};
+use tidepool_catalog::{Catalog, Function, MAX_NAME_BYTES, ObjectId};
 
 use crate::parse::bounded_tokens;
-
-/// A longer name is cut.
-const MAX_NAME_BYTES: usize = 63;
 
 pub(super) fn may_read(catalog: &Catalog, function: &Function) -> bool {
     // Any assignment may check a domain.

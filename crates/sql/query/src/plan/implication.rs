@@ -53,7 +53,7 @@ impl<'e> Claim<'e> {
     fn of_outermost(expr: &'e Expr, truth: bool) -> Claim<'e> {
         let joined = |is_all, parts| if is_all { Claim::All(parts) } else { Claim::Any(parts) };
         let bounded =
-            |side, test, value: &'e Value| match (if truth { test } else { opposite(test) }, value)
+            |side, test, value: &'e Value| match (if truth { test } else { test.negated() }, value)
             {
                 (_, Value::Null) => Claim::Any(Vec::new()),
                 (Comparison::Equal, Value::Bool(value)) => Claim::of(side, *value),
@@ -95,7 +95,7 @@ impl<'e> Claim<'e> {
                 bounded(side, test.commuted(), value)
             }
             (Operation::Compare(test), [left, right]) => {
-                Claim::Related(left, if truth { *test } else { opposite(*test) }, right)
+                Claim::Related(left, if truth { *test } else { test.negated() }, right)
             }
             (Operation::InSorted, [side, list]) => listed(side, Comparison::Equal, false, list),
             (Operation::Quantified { test, all }, [side, list])
@@ -158,18 +158,6 @@ fn follows(have: Comparison, want: Comparison, order: std::cmp::Ordering) -> boo
         (Less, Less | LessOrEqual | NotEqual) | (LessOrEqual, LessOrEqual) => order.is_le(),
         (LessOrEqual, Less | NotEqual) => order.is_lt(),
         _ => false,
-    }
-}
-
-pub(super) fn opposite(test: Comparison) -> Comparison {
-    use Comparison::*;
-    match test {
-        Equal => NotEqual,
-        NotEqual => Equal,
-        Less => GreaterOrEqual,
-        LessOrEqual => Greater,
-        Greater => LessOrEqual,
-        GreaterOrEqual => Less,
     }
 }
 

@@ -6,7 +6,6 @@
 use tidepool_catalog::ObjectId;
 use tidepool_types::{Comparison, Result, SqlError, Value};
 
-use super::implication::opposite;
 use super::partitions::test_in;
 use super::{implies, listed_values, simplify};
 use crate::expr::{Expr, Operation, Slots};
@@ -189,7 +188,7 @@ fn without_not(condition: Expr) -> Expr {
             Expr::Apply(Not, twice) => without_not(twice[0].clone()),
             Expr::Apply(And, parts) => Or.of(all(parts)),
             Expr::Apply(Or, parts) => And.of(all(parts)),
-            Expr::Apply(Compare(test), sides) => Compare(opposite(*test)).of(sides.clone()),
+            Expr::Apply(Compare(test), sides) => Compare(test.negated()).of(sides.clone()),
             _ => condition,
         },
         _ => condition,
