@@ -1,6 +1,31 @@
 # Verdicts on the records of `69d893fa`
 
-Its known items (K), warnings (W) and leads. The stalls and the 20 disagreements among its documents have none yet. Where a row differs from [the known issues](../../README.md#known-issues), those are newer.
+Its known items (K), warnings (W) and leads, and the 20 places where its documents disagreed with the brief or each other.
+
+## Disagreements
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| 1. Two increments of a row overlap | as K38 | Under [Locks](#locks). `deferred` must be asked for |
+| 2. Reads assume that clocks run | open | `stalls/paused_machine_serves_stale_reads.py`; [what was tried](../clocks-that-stop.md) |
+| 3. A standby is behind; an import's target shows parts of transactions | no bug | A standby is another cluster, and shows only states that the first site had. The import is K18 |
+| 4. Two bad disks | open, as K3 | Under [Stores](#stores) |
+| 5. A frozen node's clients believe that they hold advisory locks | as W5 | Under [Stalls](#stalls) |
+| 6. No SQLSTATE is named for a wait's end; a backup gives up | fixed | The manual names 57P03 and 08007. Followers no longer exit: cluster `gaps` |
+| 7. A hot row that is locked before other reads takes 1,000 a second | open, plain slowness | Among the README's limits |
+| 8. The p99 at the peak; rates that don't return | K19 fixed, K20 open | [The convoy](../bugs/ddl-keeps-a-convoy-alive.md). The p99 is among the figures |
+| 9. "A second or two at most" beside bounds of 10 and 30 s | the manual is mended; K20 and K21 | It now gives the usual wait and the bounds. The waits of 90 s are known issues |
+| 10. A timeout does not end a commit's wait | fixed | [K35](../bugs/timeout-does-not-end-a-commit.md) |
+| 11. Other errors than PostgreSQL's, and invalid statements that run | open | The two scripts in `statements/` |
+| 12. Whom a restarted store waits for | the README is mended | Store `write_off` |
+| 13. 40001 also covers a recovery | the README is mended | `EngineError::sqlstate` |
+| 14. A standby's rate | the manual is mended; K33 open | One figure, in docs/benchmarks.md |
+| 15. A slot loses nothing, yet all slots may go | no bug | K5: that is its stated limit of space, and its consumer gets 55000 |
+| 16. An increment through a partitioned parent | the manual is mended | It is an increment: `declared-increments-of-partitions.txt` |
+| 17. REPLICA IDENTITY; the order of sequences | the manual is mended; W4 fixed | [K14](../bugs/insert-draws-for-rows-ahead.md) |
+| 18. PREPARE after locking a temporary table | fixed | `two-phase/locked-temporary-table.txt` |
+| 19. A read-only SERIALIZABLE transaction "never fails" | the manual is mended | It never fails for a conflict. A dropped version or a rewritten table still gives it 40001, and no wrong row |
+| 20. Audit records keep literals | the manual is mended | As pgaudit's do. Passwords are under [Access](#access) |
 
 ## Large
 
