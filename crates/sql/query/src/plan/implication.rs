@@ -52,14 +52,15 @@ impl<'e> Claim<'e> {
 
     fn of_outermost(expr: &'e Expr, truth: bool) -> Claim<'e> {
         let joined = |is_all, parts| if is_all { Claim::All(parts) } else { Claim::Any(parts) };
-        let bounded =
-            |side, test, value: &'e Value| match (if truth { test } else { test.negated() }, value)
-            {
-                (_, Value::Null) => Claim::Any(Vec::new()),
-                (Comparison::Equal, Value::Bool(value)) => Claim::of(side, *value),
-                (Comparison::NotEqual, Value::Bool(value)) => Claim::of(side, !value),
-                (test, _) => Claim::Bounded(side, test, value),
-            };
+        let bounded = |side, test, value: &'e Value| match (
+            if truth { test } else { Comparison::negated(test) },
+            value,
+        ) {
+            (_, Value::Null) => Claim::Any(Vec::new()),
+            (Comparison::Equal, Value::Bool(value)) => Claim::of(side, *value),
+            (Comparison::NotEqual, Value::Bool(value)) => Claim::of(side, !value),
+            (test, _) => Claim::Bounded(side, test, value),
+        };
         let listed = |side, test, all: bool, list: &'e Expr| match list {
             Expr::Constant(Value::Array(list)) if list.elements.len() <= MAX_LISTED => joined(
                 all == truth,
