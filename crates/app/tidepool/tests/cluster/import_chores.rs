@@ -46,6 +46,43 @@ fn vacuum_full_is_told_from_a_rewrite_of_an_added_column() {
 }
 
 #[test]
+fn a_table_that_was_rewritten_twice_is_judged_by_its_rows() {
+    let moved = |first_rewrite: &str| {
+        let it = Move::new(
+            "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+             ALTER TABLE accounts ADD fee int DEFAULT 7; ALTER TABLE accounts ALTER fee DROP DEFAULT",
+        );
+        drop(it.follow());
+        for sql in [first_rewrite, "VACUUM FULL accounts", "INSERT INTO accounts VALUES (2, 8)"] {
+            it.source(sql);
+        }
+        it
+    };
+    let flags = [CUT_OVER, &["--skip-comparison", "all"]].concat();
+    let it = moved("VACUUM FULL accounts");
+    it.warnings(&[CUT_OVER, &["--dry-run"]].concat());
+    it.warnings(&flags);
+    assert_eq!(it.target("TABLE accounts ORDER BY id"), ["1|7", "2|8"]);
+    let it = moved("ALTER TABLE accounts ALTER fee TYPE int USING fee * 100");
+    assert_names(&fail(&mut it.import(&flags)), &["public.accounts", "differs"]);
+}
+
+#[test]
+fn a_rehearsal_does_not_wait_for_a_partition_that_no_one_takes_in() {
+    let it = Move::new("CREATE TABLE postings (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    let rehearsal = [CUT_OVER, &["--dry-run"]].concat();
+    drop(it.follow());
+    it.source("CREATE TABLE postings_1 PARTITION OF postings FOR VALUES IN (1)");
+    let mut run = Background::start(&mut it.import(&rehearsal));
+    eventually("it ends", || run.has_ended());
+    assert_names(&run.error_line(), &["new partitions", "rehearse again"]);
+
+    let _following = it.follow();
+    it.source("CREATE TABLE postings_2 PARTITION OF postings FOR VALUES IN (2)");
+    it.warnings(&rehearsal);
+}
+
+#[test]
 fn the_addresses_to_which_the_source_limits_its_clients_are_named() {
     let it = Move::new("CREATE TABLE accounts (id int PRIMARY KEY)");
     assert_names(&it.warnings(&["--follow", "--dry-run"]), &["(host 127.0.0.1 255.255.255.255"]);

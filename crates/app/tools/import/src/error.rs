@@ -43,8 +43,10 @@ pub enum Error {
     OldRights(Vec<String>),
     #[error("interrupted")]
     Interrupted,
-    #[error("the source has new partitions")]
-    NewPartitions,
+    #[error(
+        "the source has new partitions or rewritten tables, which the import has yet to take in"
+    )]
+    NotTakenIn,
     #[error("cannot create {object}; drop what was imported before trying again")]
     Create { object: String, source: postgres::Error },
     #[error("cannot copy {table}; drop what was imported before trying again")]
@@ -92,7 +94,7 @@ impl Error {
             }
             Error::Copy { source, .. } => source.is_transient(),
             Error::Replication { code, .. } => is_transient(code),
-            Error::NewPartitions => true,
+            Error::NotTakenIn => true,
             Error::PgDump(message) => message.contains("connect"),
             _ => false,
         }

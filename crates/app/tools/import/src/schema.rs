@@ -1,6 +1,6 @@
 //! The source's schema as `pg_dump` describes it, object by object.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use pg_query::protobuf::Token;
 use postgres::error::SqlState;
@@ -64,6 +64,8 @@ pub(crate) struct Schema {
     pub tables: Vec<u32>,
     /// Those that were left out since they are not among the known tables.
     pub new_partitions: Vec<u32>,
+    /// Known tables that DDL may have given other rows, though the fingerprint is the same.
+    pub in_doubt: BTreeSet<u32>,
 }
 
 impl Schema {
@@ -108,8 +110,14 @@ impl Schema {
             object.rank = rank;
             digest.update(if counts_marks { &object.sql } else { &object.definition }.as_bytes());
         }
-        let fingerprint = fingerprint::finish(digest, anchor, &tables, known.map(|it| it.1))?;
-        Ok(Schema { preamble, objects, fingerprint, tables, new_partitions })
+        let (fingerprint, in_doubt) =
+            fingerprint::finish(digest, anchor, &tables, known.map(|it| it.1))?;
+        Ok(Schema { preamble, objects, fingerprint, tables, new_partitions, in_doubt })
+    }
+
+    /// Whether the import has something to take in before it may cut over.
+    pub fn has_news(&self) -> bool {
+        !self.new_partitions.is_empty() || !self.in_doubt.is_empty()
     }
 
     /// The ranks of the objects that the rehearsal found [`Unsupported`].

@@ -184,8 +184,10 @@ impl Import<'_> {
 
     /// The schema must be the same, and nothing may be left that can commit without a client.
     fn check_source(&mut self) -> Result<(), Error> {
-        if !current_schema(self.source, Some(&self.progress))?.new_partitions.is_empty() {
-            return Err(Error::NewPartitions);
+        let schema = current_schema(self.source, Some(&self.progress))?;
+        // A dry run compares no rows, and the run beside it may not have noticed a table in doubt.
+        if schema.has_news() && !(self.options.dry_run && schema.new_partitions.is_empty()) {
+            return Err(Error::NotTakenIn);
         }
         let sql = "
             SELECT 'prepared transactions; finish them' FROM pg_prepared_xacts WHERE database = current_database()

@@ -105,7 +105,7 @@ pub fn follow(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Followed, Er
             && run.cleanings < MOST_CLEANINGS;
         match outcome {
             // The next attempt has them in its schema, or takes them in.
-            Err(Error::NewPartitions) if may_go_on => {}
+            Err(Error::NotTakenIn) if may_go_on && !options.dry_run => {}
             Err(error) if error.is_transient() && may_go_on => {
                 tell(News::Warning(&format!("{}; trying again", error.with_cause())));
                 std::thread::sleep(RETRY_PAUSE);
@@ -140,6 +140,8 @@ fn attempt(
     if !options.dry_run {
         take_over(&mut keeper, options, tell)?;
     }
+    let is_free = "SELECT pg_try_advisory_xact_lock_shared($1)";
+    let rehearses_alone = options.dry_run && keeper.query_one(is_free, &[&RUNNER])?.get(0);
     let (stored, closed_by) = (Progress::load(&mut keeper)?, closing::closed_by(&mut reader)?);
     match &stored {
         None if closed_by.is_some() && closed_by == Note::Cutover.read(&mut keeper)? => {
@@ -177,6 +179,11 @@ fn attempt(
     refuse_to_be_a_standby(&mut reader)?;
     let mut watch = Watch::begin(&mut reader)?;
     let mut schema = current_schema(source, stored.as_ref())?;
+    if rehearses_alone && !schema.new_partitions.is_empty() {
+        return Err(Error::Unfit(
+            "the source has new partitions; let the import take them in, and rehearse again".into(),
+        ));
+    }
     keeper.batch_execute(&schema.preamble)?;
     match &stored {
         Some(progress) => schema.omit(&progress.omitted),
@@ -213,7 +220,7 @@ fn attempt(
         return attempt(source, target, options, tell, run);
     }
     import.verify_and_index()?;
-    if !schema.new_partitions.is_empty() {
+    if schema.has_news() {
         watch.forget();
     }
     let mut stream = import.stream()?;
@@ -497,10 +504,10 @@ impl<'a> Import<'a> {
                     (stream.lag.as_secs_f64(), position.saturating_sub(self.progress.applied));
                 let compare = || current_schema(self.source, Some(&self.progress));
                 if let Some(schema) = watch.look(&mut self.reader, compare)? {
-                    trouble = match schema.map(|it| it.new_partitions) {
-                        Ok(new) if new.is_empty() => None,
-                        Ok(new) => match self.adopt(stream, &new) {
-                            Ok(()) => return Err(Error::NewPartitions),
+                    trouble = match schema {
+                        Ok(schema) if !schema.has_news() => None,
+                        Ok(schema) => match self.adopt(stream, &schema.new_partitions) {
+                            Ok(()) => return Err(Error::NotTakenIn),
                             Err(error) => Some(error),
                         },
                         Err(error) => Some(error),

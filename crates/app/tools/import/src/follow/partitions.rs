@@ -1,4 +1,4 @@
-//! Taking in the partitions that the source has gained since the import began.
+//! Taking in the partitions that the source has gained since the import began, and the tables that it has rewritten.
 
 use postgres::Client;
 
@@ -15,6 +15,7 @@ impl Import<'_> {
     /// The target is brought to a point of the log that is later than their publication. One
     /// transaction then creates them with their rows as of that point, and stores the new schema's
     /// fingerprint. So they have every change before the point and, from the log, every one after it.
+    /// The new fingerprint knows no doubts, so the tables in doubt are compared at that point first.
     ///
     /// If it succeeds, this attempt's schema is out of date.
     pub(super) fn adopt(&mut self, stream: &mut Stream<'_>, new: &[u32]) -> Result<(), Error> {
@@ -37,10 +38,20 @@ impl Import<'_> {
         let mut point = Point::take(self.source)?;
         let old = schema_at(self.source, &mut point.anchor, &point.snapshot, Some(&self.progress))?;
         if old.new_partitions != new {
-            return Err(Error::NewPartitions);
+            return Err(Error::NotTakenIn);
         }
         let mut schema = Schema::dump(self.source, &mut point.anchor, &point.snapshot, true, None)?;
         stream.apply_until(point.position, None, &mut self.keeper, &mut self.progress)?;
+        let mut in_doubt = old.in_doubt;
+        in_doubt.retain(|it| self.replicas.contains_key(it));
+        if !in_doubt.is_empty() {
+            let equal = stream.keep_alive(self.progress.applied, || {
+                super::rows::verify(self.source, self.target, &mut point, &in_doubt, self.jobs())
+            })?;
+            if equal.len() < in_doubt.len() {
+                return Err(Error::NotTakenIn);
+            }
+        }
 
         schema.omit_like(self.schema);
         let gained = |stage| schema.gained_over(self.schema, stage);
@@ -66,7 +77,7 @@ impl Import<'_> {
             names.push(table.quoted_name);
         }
         if rewritten_tables(&mut point.anchor)?.iter().any(|it| new.contains(it)) {
-            return Err(Error::NewPartitions);
+            return Err(Error::NotTakenIn);
         }
         super::Progress::store_schema(&schema, &mut transaction)?;
         transaction.commit()?;
