@@ -21,6 +21,7 @@ mod execute;
 mod expr;
 mod expression;
 mod host;
+mod later_keyword;
 mod node;
 mod parse;
 mod partitions;

@@ -12,6 +12,8 @@ use pg_query::{NodeEnum, ParserOptions};
 use tidepool_base::planted;
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
+use crate::later_keyword;
+
 /// How deeply the structures of a tree may nest. Each link of a chain such as `a + b + c` takes three
 /// levels, and a subquery nine. Lists, and chains of AND or OR, don't nest at all.
 const MAX_DEPTH: usize = 5500;
@@ -66,9 +68,9 @@ pub fn parse_as(text: &str, mode: ParserOptions) -> Result<Vec<Statement>> {
     refuse_later_numbers(text)?;
     let most_levels = tokens * LEVELS_PER_TOKEN;
     let parsed = with_stack(most_levels.min(MAX_MESSAGE_DEPTH) * STACK_BYTES_PER_MESSAGE, || {
-        match pg_query::parse(text, mode) {
-            Ok(all) if most_levels > MAX_DEPTH && is_too_deep(&all.protobuf) => Err(too_deep()),
-            Ok(all) => Ok(all.protobuf),
+        match later_keyword::parse(text, mode) {
+            Ok(all) if most_levels > MAX_DEPTH && is_too_deep(&all) => Err(too_deep()),
+            Ok(all) => Ok(all),
             Err(error) => Err(locate(syntax_error(error), text, mode)),
         }
     });
@@ -198,7 +200,7 @@ pub(crate) fn syntax_error(error: pg_query::Error) -> SqlError {
                 too_deep()
             } else if message.starts_with("frame ") {
                 sql_error!(WINDOWING_ERROR, "{message}")
-            } else if message.eq_ignore_ascii_case("syntax error at or near \"system_user\"") {
+            } else if later_keyword::stops_at_the_word(&message) {
                 SqlError::unsupported("the name system_user without quotes")
             } else if [
                 "not yet implemented",

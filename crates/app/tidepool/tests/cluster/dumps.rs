@@ -184,3 +184,21 @@ fn a_virtual_column_comes_back_as_one() {
     );
     assert_eq!(rows(copy, "TABLE own.payments"), ["75|0.75|0.80"]);
 }
+
+/// The `pg_dump` of PostgreSQL 15 does not quote it.
+#[test]
+fn the_name_system_user_comes_back_from_a_dump() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let faults = round_trip(&cluster, &postgres, "bank", |author| {
+        rows(
+            author,
+            "CREATE TABLE logins (System_User text CHECK (system_user <> 'root'), note text DEFAULT 'system_user');
+             CREATE INDEX ON logins (system_user); CREATE VIEW names (system_user) AS SELECT system_user FROM logins;
+             INSERT INTO logins (system_user) VALUES ('ann')",
+        );
+        assert_eq!(rows(author, r#"SELECT "system_user", note FROM logins"#), ["ann|system_user"]);
+        assert_eq!(rows(author, "TABLE names"), ["ann"]);
+        assert_eq!(sqlstate(author, "INSERT INTO logins VALUES ('root')"), "23514");
+    });
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
