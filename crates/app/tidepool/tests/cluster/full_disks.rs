@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use tidepool_testbed::postgres::Client;
+use tidepool_testbed::postgres::{Client, Error};
 use tidepool_testbed::{Background, Cluster, RawClient, eventually, rows, sqlstate, succeed};
 
 use crate::archives::followed;
@@ -224,8 +224,8 @@ fn a_store_that_starts_on_a_full_disk_makes_its_witness_files() {
     });
 }
 
-#[test]
-fn commits_that_fit_only_one_by_one_succeed_or_are_refused() {
+/// `commit` returns the errors of its clients' commits, each of which would fit alone.
+fn commit_more_than_fits(commit: fn(Vec<Client>) -> Vec<Error>) {
     let disks = SmallDisks::start("--nodes 4 --threads 1");
     let mut clients = Vec::from_iter((0..4).map(|node| disks.cluster.connect(node)));
     clients[0].batch_execute("CREATE TABLE notes (note text)").unwrap();
@@ -237,13 +237,27 @@ fn commits_that_fit_only_one_by_one_succeed_or_are_refused() {
     eventually("there is room", || probe.batch_execute("CREATE TABLE probe ()").is_ok());
     // An idle node hears from the stores twice a second.
     std::thread::sleep(Duration::from_secs(1));
-    let commit = |mut client: Client| std::thread::spawn(move || client.batch_execute("COMMIT"));
-    let commits = Vec::from_iter(clients.into_iter().map(commit));
-    let errors = Vec::from_iter(commits.into_iter().filter_map(|it| it.join().unwrap().err()));
+    let errors = commit(clients);
     assert!(errors.iter().all(|it| it.code().is_some_and(|it| it.code() == "53100")), "{errors:?}");
     assert!(errors.len() < 4);
     disks.free();
     assert_eq!(rows(probe, "SELECT count(*) FROM notes"), [(12 * (4 - errors.len())).to_string()]);
+}
+
+#[test]
+fn commits_that_fit_only_one_by_one_succeed_or_are_refused() {
+    commit_more_than_fits(|clients| {
+        let commit = |mut it: Client| std::thread::spawn(move || it.batch_execute("COMMIT"));
+        let commits = Vec::from_iter(clients.into_iter().map(commit));
+        commits.into_iter().filter_map(|it| it.join().unwrap().err()).collect()
+    });
+}
+
+#[test]
+fn a_commit_just_after_another_node_has_taken_the_room_succeeds_or_is_refused() {
+    commit_more_than_fits(|clients| {
+        clients.into_iter().filter_map(|mut it| it.batch_execute("COMMIT").err()).collect()
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use tidepool_testbed::{rows, succeed};
 
+use crate::shortages::peak_mib;
 use crate::start;
 
 #[test]
@@ -54,6 +55,13 @@ fn lock_under_a_tight_limit(row_bytes: &[usize]) {
     let ids = Vec::from_iter((0..row_bytes.len()).map(|id| id.to_string()));
     let lock = format!("SELECT id FROM documents WHERE id IN ({}) FOR UPDATE", ids.join(", "));
     assert_eq!(rows(&mut cluster.connect(0), &lock), ids);
+    let peak = peak_mib(&cluster, "node0");
+    assert!(peak < 450, "the node grew to {peak} MiB");
+}
+
+#[test]
+fn a_short_list_of_the_widest_rows_is_locked_within_the_nodes_memory() {
+    lock_under_a_tight_limit(&[12_000_000; 40]);
 }
 
 #[test]
@@ -91,8 +99,9 @@ fn a_row_that_grows_during_a_wait_does_not_make_the_waiter_take_a_new_one() {
     }
     rows(&mut holder, "COMMIT");
     // The promise allows a retry for a row that was replaced.
-    if let Err(error) = update.join().unwrap() {
-        assert_eq!(error.code().unwrap().code(), "40001");
-    }
+    let outcome = update.join().unwrap().map_err(|error| error.code().unwrap().code().to_owned());
+    assert!(outcome.as_ref().err().is_none_or(|state| state == "40001"), "{outcome:?}");
+    let first = if outcome.is_ok() { "6" } else { "5" };
+    assert_eq!(rows(&mut other, "SELECT n FROM w WHERE id = 1"), [first]);
     assert_eq!(rows(&mut other, "SELECT n FROM w WHERE id = 30"), ["100"]);
 }
