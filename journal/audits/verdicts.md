@@ -31,8 +31,8 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 
 | Item | Verdict | Evidence |
 |---|---|---|
-| K24, locks of wide rows pass the memory limit | fixed in part | `wide_rows::a_list_of_wide_rows_is_locked_within_the_nodes_memory` and `wide_rows_that_follow_narrow_ones…`. With 12 MB rows the peak fell from 895 to 270 MiB. Open: an UPDATE of rows of over 10 MB (`hangs/update_of_the_widest_rows_fails.py`) |
-| K41, the case of 2 MB rows has no test | fixed in part | The first of those tests, which restarts the node after the load (209 of 300 MiB). The old script locked right after the load, with the node at 245 MiB. That still failed 1 run of 7 in a test build |
+| K24, locks of wide rows pass the memory limit | fixed in part | `wide_rows::a_list_of_wide_rows_is_locked_within_the_nodes_memory` and `wide_rows_that_follow_narrow_ones…`. `a_short_list_of_the_widest_rows…` has the old script's 40 rows of 12 MB, and all three check the node's peak. With 12 MB rows the peak fell from 895 to 270 MiB. Open: an UPDATE of rows of over 10 MB (`hangs/update_of_the_widest_rows_fails.py`) |
+| K41, the case of 2 MB rows has no test | fixed in part | The first of those tests, which restarts the node after the load (209 of 300 MiB). The old script locked right after the load, with the node at 245 MiB. That is open: `hangs/wide_rows_are_locked_right_after_their_load.py` got 53200 in the second try of a release build |
 | A SERIALIZABLE purge of wide rows | open | `hangs/serializable_purge_of_wide_rows_fails.py`. No fix was tried. Read: locked leaves could be made hollow, but the commit's deletions would fill them all at once |
 | K25, a queue of spilling transactions | open | `a_longer_queue_of_spilling_transactions_drains_in_time`. No new fix was tried |
 | K55, slow FOR SHARE and upsert | not shown | On three saturated cores FOR SHARE of 1.3 million rows took 14.4 s, and of 150,000 2.4 s. An upsert of 14,542 scattered rows by the primary key took 0.4 s. Not tried: an upsert with more unique keys or children, and the request of 12 s |
@@ -50,8 +50,16 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Another node between a Modify and its Lock | not shown | The cross's 32 writes on 28 tables |
 | A worker that binds a changed partition again | not shown | The cross's seven DDL statements on a partition. A new BEFORE trigger is not among them |
 | An exclusion constraint with no `=` is slow | no bug | The manual says so. 1,000, 2,000 and 4,000 rows took 1.8, 7.5 and 34 s |
-| A dead worker's later rows stay locked; demoted workers; a standby's workers; two releases; fields that serde skips | not tried | |
-| A standby accepts NOTIFY, LISTEN and LOCK; the audit of an inheritance child; `align_columns`; `Logs::merge`; `run_into`; the one upsert at REPEATABLE READ | not tried | |
+| A dead worker's later rows stay locked | open | `locks/dead_workers_rows_stay_locked.py`: a needless 40P01, in 5 runs of 5 with a kill or a pause. The rows were right. No fix was built: only the worker knows its keys, so owners would need a new operation that withdraws by range |
+| Demoted workers and leaders | not shown | Large UPDATEs and parallel sums in an open transaction, while a worker's node or the leader's was starved until it was demoted. Every sum was right, and `tidepool check` passed |
+| A standby's workers | not shown | 720 parallel sums of 200,000 rows beside transfers saw 21 states, and all balanced. Six kinds of large write got 25006 |
+| Workers of two releases; fields that serde skips | not tried | This release runs beside no earlier one |
+| A standby accepts NOTIFY, LISTEN and LOCK | open (no test) | Tried: it still does, where PostgreSQL gives 25006. No row changes |
+| The audit of an inheritance child | not tried | |
+| `align_columns` and another table's policy | not shown | After ATTACH had renumbered the columns, the policy and a function's body read the right one. It could not be dropped or retyped, and its neighbour could |
+| `Logs::merge` | not shown | Rows were written before and after making, moving and dropping slots, in blocks, query strings and prepared transactions. A second slot and a restore had all 21. The feed's state is written only by its own transactions |
+| `run_into` hides a deadlock | not shown | Two functions of UPDATE ... RETURNING INTO got one 40P01 in 4 runs of 4. `Session::admit` sets `has_writer` |
+| The one upsert at REPEATABLE READ | not shown | 120 upserts of 1 to 5,000 rows, by either key, beside an update that committed before or during them, all got 40001 |
 
 ## Locks
 
@@ -148,7 +156,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Ctrl-C of `go-back` leaves the subscription disabled | fixed earlier | It is dropped in the opening's transaction. `round_trip` stops it at four points |
 | A keyless table's 1.0 and 1.00 on the way back (two leads) | no bug in tidepool | Tried: PostgreSQL deletes the other row. `go-back` names the table and opens tidepool again. With `--skip-comparison` it goes unseen |
 | Powers of `numeric` differ from 18's, unnamed | no bug | Tried: the digits are PostgreSQL 15's. The import does not name it |
-| `pg_restore -j4` left two balances wrong | not tried | |
+| `pg_restore -j4` left two balances wrong | no bug in tidepool | Tried: a partitioned table's trigger does not wait for its partitions' rows. With one job's first statement held back by a proxy, it fired for restored rows in all four pairings of PostgreSQL and tidepool. Once the job had its lock, in none of 12 runs |
 | `pg_restore --clean` of a partitioned table | fixed | `a_partitioned_tables_keys_are_dropped_as_pg_restore_cleans_them` |
 | A second `backup --follow` ends the first | not tried | |
 | COMMIT PREPARED ends in 57014 or 53100 | not shown | It committed under a timeout of 1 ms with 100,000 rows, and of 200 ms with two stores paused for 0.7 s. Full disks were not tried |
@@ -159,11 +167,12 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | `Archive::open` does not sync the parent | fixed | `each_directory_that_gains_an_entry_is_synced`, and `strace` before and after |
 | `is_transient` retries a lasting error for ever | fixed for `pg_dump` | `an_import_gives_up_if_only_pg_dump_cannot_connect`. A side that can't be reached is still waited for, as documented |
 | Known: new partitions in a circle | fixed | `the_rows_of_new_partitions_may_refer_to_each_other` |
-| Known: `--accept-loss` forces row security again | open | `accept_loss_undoes_a_migration.py`. No fix was built: to leave FORCE on needs `run_as_owner`, which runs owners' code as a superuser, or BYPASSRLS in every database |
-| Known: a second VACUUM FULL | open | `chore_at_the_source_ends_the_import.py`. No fix was built: to accept it would also accept a conversion of a table that is not compared in the pause |
+| Known: `--accept-loss` forces row security again | open, no fix possible on PostgreSQL's side | `accept_loss_undoes_a_migration.py`. An event trigger could notice NO FORCE. But the manual has FORCE added on tidepool only, so a migration that lifts it for a while sends PostgreSQL the same statements (the case `forced_again`), and would then show the owner hidden rows. To leave FORCE on needs `run_as_owner`, which runs owners' code as a superuser, or BYPASSRLS in every database |
+| Known: a second VACUUM FULL | fixed | `a_table_that_was_rewritten_twice_is_judged_by_its_rows` |
+| A rehearsal never ends beside a new partition | fixed | `a_rehearsal_does_not_wait_for_a_partition_that_no_one_takes_in` |
 | Known: a materialized view fails the import at its end | open | `materialized_view_fails_the_import_at_its_end.py`. No fix was built: a rehearsal on empty tables would catch only that script's case |
-| Known: a way back stops at a TRUNCATE or a dropped column | open | `way_back_stops_at_a_truncate_or_a_dropped_column.py`. No fix was tried. `status` now names a stop |
-| Known: `system_user` stops pg_dump 15 | open | `one_object_stops_pg_dump.py`. No fix was tried; the parser's grammar reserves the word |
+| Known: a way back stops at a TRUNCATE or a dropped column | open | `way_back_stops_at_a_truncate_or_a_dropped_column.py`. No fix was built: PostgreSQL's worker refuses both, and truncates no parent that it does not subscribe to. Publishing by roots would change every way back. `status` now names a stop |
+| Known: `system_user` stops pg_dump 15 | fixed, but for `--inserts` | `the_name_system_user_comes_back_from_a_dump`; `dump_with_inserts_stops_at_system_user.py` |
 | The manual's out-of-date statements | fixed | Publications, REPLICA IDENTITY, the standby's rate, the backup's terms, a subscriber's policies, watching a way back. Left: the paragraph on copied disks, single runs in the README, and hashes in CHANGELOG.md |
 
 ## Stores
@@ -173,11 +182,13 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | K3, W1: three stores, the third away, no node left | open, no fix possible | The disks are bit for bit those of an earlier power cut: store `old_disks` |
 | K3: four stores or more, in any order of starting | fixed | Store `operator::the_status_says_so_when_something_is_lost`, 700 seeds. A witness that the disks take for dead stops the cluster only when it is back: `late_evidence` |
 | K3: a step back of under 100 ms | open, no fix possible | No survivor has anything that differs (journal/late-evidence.md). Not tried again |
-| K3: a late node, and the old disk is a former holder's | not tried | journal/late-evidence.md still lists it as not noticed |
+| K3: a late node, and the old disk is a former holder's | open; shown only on simulated disks | Store `late_evidence::a_late_node_stops_a_successor_that_has_copied_an_old_disk`, which is expected to fail. On real processes, with the cut at various moments of a removal, the cluster stopped and said so in all 10 runs: some slice still had both bad disks as holders. No fix was built: the evidence would have to outlive the handover and the store's removal |
 | K9: `--trust-old-files` | open, no fix possible | Format 3 has no mark, so the bytes are the same. It is refused without the flag: store `format_3`, which passes. No new attempt |
 | K26: restless leader among 204 stores | open, not traced (no test) | On four shared cores, 60 idle stores kept one leader for 45 s, and in a second run changed it once during `init`. 102 and 204 starved those cores, and `init` did not finish; 102 changed leaders every few seconds, before these fixes too |
 | K28: a pause, then a death | open, no safe fix for three stores | `paused_store_then_a_death.py`. Store `write_off::a_written_off_store_that_returned_by_one_peer_would_lose_commits_to_one_bad_disk`. A fix for four stores or more was not tried |
-| K29: commits that fit only one by one | fixed | Cluster `full_disks::commits_that_fit_only_one_by_one_succeed_or_are_refused` |
+| K29: commits that fit only one by one | fixed | Cluster `full_disks::commits_that_fit_only_one_by_one_succeed_or_are_refused`, and for commits in turn `a_commit_just_after_another_node_has_taken_the_room…` |
+| A rolled-back PREPARE leaves the disks full | open | `rolled_back_prepare_leaves_the_disks_full.py` has the cause. Dropping a stored table of 25 MB ended the wait. No fix was built: the cache would have to call off writes that are in flight, splits among them |
+| A cold start waits for a store that was healed away | open, no safe fix found | `cold_start_waits_for_a_store_that_was_healed_away.py`. A narrower wait [lost commits](../bugs/cold-start-serves-before-its-witness.md), and was undone |
 | K53: no witness file on a full disk | fixed | Cluster `full_disks::a_store_that_starts_on_a_full_disk_makes_its_witness_files` |
 | K53: a small store under many shards | not tried | The review's four cold starts did not show it |
 | Lead: the margin counts a successor | fixed | Store `operator::a_store_can_be_lost_when_the_status_says_so` |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 826: 797 fixed, 9 refused, 7 left, 13 no bug.
+Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -487,7 +487,9 @@ Of 826: 797 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Two prepared increments could never be committed once their row had grown](prepared-increments-block-each-other.md) | fixed |
 | stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
 | stop | [A purge of wide rows overfilled the cache](purge-of-wide-rows-overfills-the-cache.md) | fixed |
+| stop | [A rehearsal of a cutover never ended beside a new partition](rehearsal-waits-for-a-new-partition.md) | fixed |
 | stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
+| stop | [A second VACUUM FULL ended an import](second-vacuum-full-ends-the-import.md) | fixed |
 | stop | [SET LOGGED after a rewrite stopped every slot](set-logged-leaves-a-gap.md) | fixed |
 | stop | [With a slot, each increment of a commit took 4 kB of a node's memory](stream-of-one-commit-stayed-in-the-log.md) | fixed |
 | stop | [A subscriber stopped at an exclusion constraint](subscriber-stops-at-an-exclusion-constraint.md) | fixed |
@@ -504,6 +506,7 @@ Of 826: 797 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [`pg_restore --clean` could not drop a partitioned table's keys](only-refused-to-drop-a-partitioned-key.md) | fixed |
 | promise | [An import refused a function whose record had other types on another branch](rehearsal-refused-a-record-of-two-types.md) | fixed |
 | promise | [`status` did not say that a way back had stopped](status-overlooked-the-way-back.md) | fixed |
+| promise | [A column named `system_user` stopped pg_dump 15](system-user-stops-pg-dump.md) | fixed |
 | promise | [Loads and publications of unrelated tables deadlocked](unrelated-publications-deadlock.md) | fixed |
 | promise | [VACUUM FULL ended an import](vacuum-full-ended-an-import.md) | fixed |
 | promise | [The manual's way out stopped at the role `postgres`](way-out-stopped-at-role-postgres.md) | fixed |

@@ -1,6 +1,8 @@
 """A PREPARE TRANSACTION that fills the disks leaves the cluster read-only, even after its rollback and a DROP.
 
-Cause: not traced. Perhaps the log is trimmed only once pages are written, which get no space until it is.
+Cause: the pages of the prepared transaction's record are in flight when the disks fill, and the log is not trimmed
+until they are written. Only a DROP calls writes off, and the record is in a tree that can't be dropped. Dropping
+a table whose pages are on the disks ends the wait.
 
 Should: commits resume.
 """

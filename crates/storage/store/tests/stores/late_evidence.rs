@@ -125,8 +125,8 @@ fn a_node_that_knows_better_stops_two_bad_disks_that_serve_already() {
     assert!(!stops_for_a_late_node(Disk::Empty, false));
 }
 
-#[test]
-fn a_former_holder_with_an_old_disk_is_no_source_until_the_nodes_have_spoken() {
+/// A has handed its seat to D, and starts on an old disk. B's is empty, and only a node knows better.
+fn with_a_former_holders_old_disk(node_is_away_ms: u64) -> Cluster {
     let mut cluster = with_a_successor();
     let old = cluster.snapshot(A);
     cluster.part_stores();
@@ -141,11 +141,25 @@ fn a_former_holder_with_an_old_disk_is_no_source_until_the_nodes_have_spoken() {
     cluster.cut(node(1), &[A, B, C, D]);
     cluster.run(1000);
     cluster.boot_from(A, old);
-    cluster.run(70);
+    cluster.run(node_is_away_ms);
     cluster.heal();
     cluster.start(1, image(1, 1, "later"));
+    cluster
+}
+
+#[test]
+fn a_former_holder_with_an_old_disk_is_no_source_until_the_nodes_have_spoken() {
+    let mut cluster = with_a_former_holders_old_disk(70);
     assert_eq!(try_to_read(&mut cluster), None);
     assert!(is_bereft(&mut cluster, D), "{}", cluster.describe());
+}
+
+#[test]
+#[should_panic = "it serves the old page"]
+fn a_late_node_stops_a_successor_that_has_copied_an_old_disk() {
+    let mut cluster = with_a_former_holders_old_disk(3000);
+    cluster.run(3000);
+    assert_ne!(try_to_read(&mut cluster).as_deref(), Some("old"), "it serves the old page");
 }
 
 #[test]
