@@ -6,7 +6,7 @@ use tidepool_testbed::rows;
 
 use crate::start;
 
-const STATEMENTS: [&str; 19] = [
+const STATEMENTS: [&str; 21] = [
     "DO $$ DECLARE it record; BEGIN FOR it IN VALUES ('sesame') LOOP
         EXECUTE format('ALTER ROLE teller PASSWORD %L', it.column1); END LOOP; END $$",
     "DO $$ DECLARE password text := 'sesame'; BEGIN PERFORM FROM pg_roles; END $$",
@@ -27,6 +27,8 @@ const STATEMENTS: [&str; 19] = [
     "CREATE SUBSCRIPTION s CONNECTION 'password=sesame' PUBLICATION p",
     "CREATE SUBSCRIPTION s CONNECTION 'postgresql://teller:sesame@/bank' PUBLICATION p",
     "CREATE USER MAPPING FOR teller SERVER s OPTIONS (password 'sesame')",
+    "SET app.password = sesame",
+    "ALTER ROLE teller SET app.password TO \"sesame\"",
     "RESET pgaudit.log; RESET log_statement;
      DO $$ BEGIN SET pgaudit.log = 'all'; PERFORM 'sesame' FROM pg_roles; ALTER ROLE teller PASSWORD 'sesame'; END $$",
 ];

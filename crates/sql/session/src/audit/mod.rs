@@ -15,6 +15,7 @@ use tokio::time::Instant;
 pub(crate) use self::policy::{Classes, Policy};
 pub(crate) use self::trail::Trail;
 use crate::Session;
+use crate::statistics::setting_values::SettingValues;
 
 fn is_logged_definition(statement: &NodeEnum) -> bool {
     use NodeEnum::{ConstraintsSetStmt, LockStmt, VacuumStmt};
@@ -78,10 +79,13 @@ impl Session {
 /// cut short, or padding could hide what it does.
 fn without_strings(text: &str) -> String {
     let tokens = tidepool_query::scan_tokens(text).unwrap_or_default();
-    let words = tokens.iter().filter_map(|token| match token.token() {
-        Sconst | Usconst => Some("'...'"),
-        SqlComment | CComment => None,
-        _ => text.get(token.start as usize..token.end as usize),
+    // A setting takes a password without quotes too.
+    let mut values = passwords::mentions_password(text).then(SettingValues::default);
+    let words = tokens.iter().filter(|it| !matches!(it.token(), SqlComment | CComment));
+    let words = words.filter_map(|token| {
+        let word = text.get(token.start as usize..token.end as usize)?;
+        let is_value = values.as_mut().is_some_and(|it| it.is_value(word));
+        Some(if is_value || matches!(token.token(), Sconst | Usconst) { "'...'" } else { word })
     });
     words.collect::<Vec<_>>().join(" ")
 }

@@ -1,5 +1,6 @@
 //! What each statement has cost, for `pg_stat_statements`.
 
+pub(crate) mod setting_values;
 mod table;
 pub(crate) mod text;
 

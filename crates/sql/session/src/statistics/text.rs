@@ -4,6 +4,8 @@
 use std::fmt::Write;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use super::setting_values::SettingValues;
+
 /// Longer texts are cut, though all of them counts for the id.
 const MAX_TEXT_BYTES: usize = 2048;
 
@@ -57,21 +59,12 @@ pub fn normalize(text: &str) -> String {
     normal.trim_end_matches([' ', ';']).to_owned()
 }
 
-/// The value of a SET is a constant even if it is written as a name.
 fn tokens(text: &str) -> impl Iterator<Item = (Token<'_>, &str)> {
-    let (mut is_set, mut is_value) = (None, false);
+    let mut values = SettingValues::default();
     scan(text).map(move |(token, written)| {
-        match token {
-            Token::Gap => {}
-            Token::Other(";") => (is_set, is_value) = (None, false),
-            _ if is_set.is_none() => is_set = Some(written.eq_ignore_ascii_case("set")),
-            _ if is_set == Some(false) => {}
-            _ if !is_value => is_value = written == "=" || written.eq_ignore_ascii_case("to"),
-            Token::Word(_) => return (Token::Constant, written),
-            _ if written.starts_with('"') => return (Token::Constant, written),
-            _ => {}
-        }
-        (token, written)
+        let is_value = token != Token::Gap && values.is_value(written);
+        let is_name = matches!(token, Token::Word(_)) || written.starts_with('"');
+        (if is_value && is_name { Token::Constant } else { token }, written)
     })
 }
 
@@ -168,6 +161,19 @@ mod tests {
             ("SELECT E'a\\'é' /* b /* c */ d */, $x$ e $$ f $x$", "SELECT $1 , $2"),
             ("SELECT E'a'\n'b\\'c', 'd\\', a$b$c", "SELECT $1 $2, $3, a$b$c"),
             ("SET app.key = a, \"b\"; SELECT c = d", "SET app.key = $1, $2; SELECT c = d"),
+            (
+                "ALTER ROLE a IN DATABASE b SET c.d TO e, f",
+                "ALTER ROLE a IN DATABASE b SET c.d TO $1, $2",
+            ),
+            ("ALTER DATABASE a SET b.c = U&\"d\"", "ALTER DATABASE a SET b.c = $1&$2"),
+            (
+                "CREATE OR REPLACE FUNCTION f() SET a.b = -1, c STABLE SET d.e TO g RETURN h",
+                "CREATE OR REPLACE FUNCTION f() SET a.b = -$1, $2 STABLE SET d.e TO $3 RETURN h",
+            ),
+            (
+                "ALTER TABLE a SET (b = c); UPDATE d SET e = f",
+                "ALTER TABLE a SET (b = c); UPDATE d SET e = f",
+            ),
             ("SELECT 'cut sho", "SELECT $1"),
             ("SELECT é, E'\\", "SELECT é, $1"),
         ] {
