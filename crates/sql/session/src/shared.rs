@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidepool_base::Incarnation;
-use tidepool_catalog::{CatalogCache, ObjectId, Role, SearchPath};
+use tidepool_catalog::{Catalog, CatalogCache, ObjectId, Role, SearchPath};
 use tidepool_query::HostFunction;
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, bail};
@@ -182,14 +182,20 @@ pub(crate) struct Scopes {
 }
 
 impl ThreadSessions {
+    /// A node without a lease may have missed DDL, and so can neither admit a login nor turn one down.
+    async fn catalog_for_login(&self) -> Result<Arc<Catalog>> {
+        let engine = self.catalog.engine();
+        tidepool_txn::despite_lapse(&**engine, || engine.vouch(None)).await?;
+        despite_recovery(async || self.catalog.current().await).await
+    }
+
     pub async fn role_for_login(&self, name: &str) -> Result<Option<Arc<Role>>> {
-        let catalog = despite_recovery(async || self.catalog.current().await).await?;
-        Ok(catalog.role_named(name).cloned())
+        Ok(self.catalog_for_login().await?.role_named(name).cloned())
     }
 
     /// The database that a role asks to log in to, if it may.
     pub async fn database_for_login(&self, name: &str, role: &Role) -> Result<ObjectId> {
-        let catalog = despite_recovery(async || self.catalog.current().await).await?;
+        let catalog = self.catalog_for_login().await?;
         let database = catalog.database_named(name)?;
         if !database.allows_connections {
             bail!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_testbed::{describe, eventually, rows, sqlstate};
+use tidepool_testbed::{RawClient, describe, eventually, rows, sqlstate};
 
 use crate::control::behind_relays;
 use crate::greedy_clients::raw;
@@ -27,6 +27,24 @@ fn it_is_evicted_refuses_its_clients_and_returns_once_it_is_near() {
     relays.iter().for_each(|relay| relay.set_delay(Duration::ZERO));
     cluster.wait_until_ready("node1");
     assert_eq!(rows(&mut cluster.connect(1), "SELECT n FROM t"), ["1"]);
+}
+
+#[test]
+fn it_judges_no_login_by_the_roles_that_it_last_knew() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (relays, _running) = behind_relays(&cluster, "node1");
+    let near = &mut cluster.connect(0);
+    let port = cluster.config(1).get_ports()[0];
+    let log_in = |password| {
+        RawClient::log_in_with(port, password, &[("user", "app"), ("database", "tidepool")]).err()
+    };
+    rows(near, "CREATE USER app PASSWORD 'old'");
+    assert_eq!(log_in("old"), None);
+
+    relays.iter().for_each(|relay| relay.set_delay(Duration::from_secs(600)));
+    eventually("it is evicted", || rows(near, "SELECT count(*) FROM tidepool_members") == ["1"]);
+    rows(near, "ALTER ROLE app PASSWORD 'new'");
+    assert_eq!(log_in("new").unwrap(), "FATAL 57P03");
 }
 
 #[test]
