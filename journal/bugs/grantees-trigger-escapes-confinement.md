@@ -10,7 +10,7 @@ in a WHEN, or gave a superuser's function its arguments, and became a superuser.
 **Fix.** A trigger that is made by a grant stores its author, in a further field of the catalog's row, and its condition and call are confined to that role. Under the setting, every table's expressions are restricted again.
 Going by who holds TRIGGER would need no storage, but would miss a revoked grant and confine the owner's own triggers.
 
-**Limits.** Neither a dump nor an earlier release has the author. Such a trigger's condition can change no setting or definition, but it and the arguments count as the table's owner's, as in `69d893fa`.
+**Limits.** No earlier release has the author, and a dump got it [only later](restored-trigger-lost-its-maker.md). Such a trigger's condition can change no setting or definition, but it and the arguments count as the table's owner's, as in `69d893fa`.
 
 **Cost.** A few bytes for such a table.
 

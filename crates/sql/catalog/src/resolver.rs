@@ -60,6 +60,8 @@ pub struct FoundType {
     pub object: Option<ObjectId>,
 }
 
+pub const TEMPORARY_SCHEMA_NAME: &str = "pg_temp_1";
+
 impl Catalog {
     /// The schemas to look in for `schema`.name, in order. The temporary schema and
     /// `pg_catalog` come first unless the path places them.
@@ -91,12 +93,39 @@ impl Catalog {
         self.schema(self.usable_schemas(path).next()?)
     }
 
+    /// As `current_schemas()` gives them.
+    pub fn schemas_in_force(&self, path: &SearchPath, with_implicit: bool) -> Vec<&str> {
+        let first = self.begins_with_temporary(path).then_some(ObjectId::TEMPORARY_SCHEMA);
+        let listed = first.into_iter().chain(self.usable_schemas(path));
+        let mut seen = std::collections::BTreeSet::new();
+        let listed = Vec::from_iter(listed.filter(|&id| seen.insert(id)));
+        let searched = self.schemas_to_search(path, None).into_iter();
+        let implicit = searched.filter(|id| with_implicit && !seen.contains(id));
+        let name = |id| match id {
+            ObjectId::TEMPORARY_SCHEMA => TEMPORARY_SCHEMA_NAME,
+            _ => self.name_of(id),
+        };
+        implicit.chain(listed).map(name).collect()
+    }
+
+    /// Whether new objects go to the temporary schema, which counts even before its first use.
+    pub fn begins_with_temporary(&self, path: &SearchPath) -> bool {
+        let is_temporary = |name: &str| ["pg_temp", TEMPORARY_SCHEMA_NAME].contains(&name);
+        let counts =
+            |name: &&String| is_temporary(name) || self.schema_in_path(path, name).is_some();
+        path.names.iter().find(counts).is_some_and(|name| is_temporary(name))
+    }
+
     fn usable_schemas(&self, path: &SearchPath) -> impl Iterator<Item = ObjectId> {
-        path.names.iter().filter_map(|name| match name.as_str() {
+        path.names.iter().filter_map(|name| self.schema_in_path(path, name))
+    }
+
+    fn schema_in_path(&self, path: &SearchPath, name: &str) -> Option<ObjectId> {
+        match name {
             // The role may be renamed, and another take its name, while the path is in use.
             "$user" => self.usable_schema(path, &self.role(path.role?)?.name),
             name => self.usable_schema(path, name),
-        })
+        }
     }
 
     fn usable_schema(&self, path: &SearchPath, name: &str) -> Option<ObjectId> {

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidepool_types::{EnumType, RecordType, Type};
+use tidepool_types::{Array, EnumType, RecordType, Type, Value};
 
 use crate::definitions::{Changes, Definitions, Kind, Topic};
 use crate::{Catalog, Column, Object, ObjectId};
@@ -42,6 +42,44 @@ impl Catalog {
             _ => None,
         };
         new.unwrap_or_else(|| old.clone())
+    }
+
+    /// The value with the present names of the labels in it, if one has been renamed since it was read.
+    pub fn relabelled(&self, value: &Value, of: &Type) -> Option<Value> {
+        match (value, of) {
+            (Value::Enum(old), Type::Enum(_)) => {
+                let Type::Enum(present) = self.renewed(of) else { return None };
+                let label = present.labels.iter().find(|it| it.order == old.order)?;
+                (label.name != old.name).then(|| Value::Enum(label.clone()))
+            }
+            (Value::Array(array), Type::Array(element))
+                if matches!(**element, Type::Enum(_) | Type::Record(_)) =>
+            {
+                let elements = self.all_relabelled(&array.elements, |_| element)?;
+                Some(Array { elements, ..Array::clone(array) }.into())
+            }
+            (Value::Record(row), _) => {
+                let values = self.all_relabelled(&row.values, |at| {
+                    row.of.fields.get(at).map_or(&Type::Unknown, |it| &it.1)
+                })?;
+                Some(Value::record(row.of.clone(), values))
+            }
+            _ => None,
+        }
+    }
+
+    fn all_relabelled<'t>(
+        &self,
+        values: &[Value],
+        type_at: impl Fn(usize) -> &'t Type,
+    ) -> Option<Vec<Value>> {
+        let mut all = None;
+        for (at, value) in values.iter().enumerate() {
+            if let Some(new) = self.relabelled(value, type_at(at)) {
+                all.get_or_insert_with(|| values.to_vec())[at] = new;
+            }
+        }
+        all
     }
 
     pub fn row_type_of(&self, relation: ObjectId) -> Option<Type> {

@@ -45,6 +45,11 @@ pub struct VirtualSource {
 }
 
 impl VirtualTable {
+    /// In PostgreSQL, whose catalogs proper have the oids below 12,000.
+    pub fn is_view(&self) -> bool {
+        self.id.0 >= 12_000
+    }
+
     /// `rows` gives a value for each column of each row.
     pub fn with_rows(self, rows: impl Fn(Viewer) -> PendingRows + 'static) -> VirtualSource {
         VirtualSource { table: Arc::new(self), rows: Box::new(rows) }

@@ -604,8 +604,11 @@ impl<'a> Ddl<'a> {
 
     /// The schema that a new object goes into, which can't be dropped from now on.
     pub async fn home_for(&self, name: Name<'_>) -> Result<ObjectId> {
-        let first = self.path.names().first().map(String::as_str);
-        if !matches!(name.schema.or(first), Some("pg_temp" | "pg_temp_1")) {
+        let is_temporary = match name.schema {
+            Some(schema) => ["pg_temp", tidepool_catalog::TEMPORARY_SCHEMA_NAME].contains(&schema),
+            None => self.catalog().begins_with_temporary(&self.path),
+        };
+        if !is_temporary {
             return self.lasting_home_for(name).await;
         }
         self.host.require_unrestricted("create temporary table")?;

@@ -262,7 +262,7 @@ async fn dispatch(
             (ddl.create_collation(it).await, "CREATE COLLATION")
         }
         CreateRangeStmt(it) => (ddl.create_range(it).await, "CREATE TYPE"),
-        CreateTrigStmt(it) => (ddl.create_trigger(it).await, "CREATE TRIGGER"),
+        CreateTrigStmt(it) => (ddl.create_trigger(it, text).await, "CREATE TRIGGER"),
         CreatePolicyStmt(it) => (ddl.create_policy(it).await, "CREATE POLICY"),
         AlterPolicyStmt(it) => (ddl.alter_policy(it).await, "ALTER POLICY"),
         CreatePublicationStmt(it) => (ddl.create_publication(it).await, "CREATE PUBLICATION"),

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use tidepool_base::planted;
 use tidepool_catalog::{Catalog, SearchPath, StoredSql};
 use tidepool_query::ast::{ScanToken, Token};
-use tidepool_query::{Resolution, ResolvedCall};
+use tidepool_query::{ArgumentCasts, Resolution, ResolvedCall};
 use tidepool_types::{
     Cast, CastContext, Context, Result, SqlError, Type, Value, bail, quote_identifier,
     quote_literal,
@@ -67,7 +67,7 @@ impl Ddl<'_> {
         {
             tidepool_types::check_interrupt()?;
             if let Some(call) = resolution.calls.iter().find(|call| call.location == token.start) {
-                call_edits(&catalog, call, &tokens[at..], &mut edits);
+                call_edits(&catalog, call, form, &tokens[at..], &mut edits);
             }
         }
         let text = text::apply(written, edits);
@@ -159,27 +159,45 @@ impl Ddl<'_> {
 
 /// Gives a call its schema, and writes out the casts of its arguments, so that it also resolves
 /// alike when a dump is restored. `tokens` start at its name.
-fn call_edits(catalog: &Catalog, call: &ResolvedCall, tokens: &[ScanToken], edits: &mut Vec<Edit>) {
+fn call_edits(
+    catalog: &Catalog,
+    call: &ResolvedCall,
+    form: Form,
+    tokens: &[ScanToken],
+    edits: &mut Vec<Edit>,
+) {
     let Some(open) = tokens.iter().position(|it| it.token() == Token::Ascii40) else { return };
     let insert = |at: i32, text: String| (at as usize..at as usize, text);
     if let Some(schema) = catalog.object(call.object).and_then(|object| object.schema()) {
         let before_name = tokens[0].start as usize..tokens[open.max(1) - 1].start as usize;
         edits.push((before_name, format!("{}.", quote_identifier(catalog.name_of(schema)))));
     }
-    for (argument, cast) in arguments(&tokens[open + 1..]).into_iter().zip(&call.casts) {
-        let (Some(to), Some(first), Some(last)) = (cast, argument.first(), argument.last()) else {
+    for (argument, casts) in arguments(&tokens[open + 1..]).into_iter().zip(&call.casts) {
+        let names = type_names(catalog, casts, form).join("::");
+        let Some((first, last)) =
+            argument.first().zip(argument.last()).filter(|_| !names.is_empty())
+        else {
             continue;
         };
-        let to = catalog.full_type_name(to);
         if argument.len() == 1 && first.token() == Token::Sconst {
-            edits.push(insert(last.end, format!("::{to}")));
+            edits.push(insert(last.end, format!("::{names}")));
         } else {
             edits.extend([
                 insert(first.start, "(".to_owned()),
-                insert(last.end, format!(")::{to}")),
+                insert(last.end, format!(")::{names}")),
             ]);
         }
     }
+}
+
+/// A table's expressions get no casts for domains: ATTACH PARTITION compares their texts with those that earlier releases wrote.
+fn type_names(catalog: &Catalog, casts: &ArgumentCasts, form: Form) -> Vec<String> {
+    let tells_domains = matches!(form, Form::Statement);
+    let to_base = casts.to_base.as_ref().filter(|_| tells_domains);
+    let to_type = casts.to_type.as_ref().or(to_base).map(|it| catalog.full_type_name(it));
+    let domain = casts.to_domain.filter(|_| tells_domains).and_then(|id| catalog.domain(id));
+    let to_domain = domain.map(|it| text::dotted([catalog.name_of(it.schema), &it.name]));
+    to_type.into_iter().chain(to_domain).collect()
 }
 
 /// The expression of each argument, given the tokens after a call's opening bracket.

@@ -21,7 +21,11 @@ const TRUNCATE: i32 = 1 << 5;
 const INSTEAD: i32 = 1 << 6;
 
 impl Ddl<'_> {
-    pub async fn create_trigger(&mut self, statement: &ast::CreateTrigStmt) -> Result<()> {
+    pub async fn create_trigger(
+        &mut self,
+        statement: &ast::CreateTrigStmt,
+        text: &str,
+    ) -> Result<()> {
         refuse(statement.constrrel.is_some(), "a constraint trigger with FROM")?;
         refuse(statement.row && statement.events & TRUNCATE != 0, "TRUNCATE FOR EACH ROW")?;
         let may_add = |ddl: &Self, found: Found| {
@@ -69,7 +73,7 @@ impl Ddl<'_> {
             is_constraint: statement.isconstraint,
             deferrable: Deferrable::new(statement.deferrable, statement.initdeferred),
             comment: None,
-            author: (!self.catalog().acts_as(self.role, table.access.owner)).then_some(self.role),
+            author: self.author_of_trigger(&table, text),
         };
         let columns = &trigger.update_columns;
         if let Some(twice) = (1..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {
@@ -112,6 +116,13 @@ impl Ddl<'_> {
         let before = self.table(table.id)?;
         self.session.put(table);
         self.pass_down(&before, false).await
+    }
+
+    /// `None` for the table's owner. A note can only name a role whose rights its writer has.
+    fn author_of_trigger(&self, table: &Table, statement: &str) -> Option<ObjectId> {
+        let catalog = self.catalog();
+        let noted = catalog.author_noted_in(statement).filter(|&it| catalog.acts_as(self.role, it));
+        noted.or((!catalog.acts_as(self.role, table.access.owner)).then_some(self.role))
     }
 
     async fn trigger_function(&self, name: Name<'_>) -> Result<ObjectId> {

@@ -36,8 +36,8 @@ mod write;
 
 pub use bind::meaning;
 pub use bind::{
-    Confinement, Resolution, ResolvedCall, confined_role, is_built_in, resolve_declared_type,
-    resolve_type, row_type, row_type_of, sealed,
+    ArgumentCasts, Confinement, Resolution, ResolvedCall, confined_role, is_built_in,
+    resolve_declared_type, resolve_type, row_type, row_type_of, sealed,
 };
 pub use bind::{Reach, RelationUse};
 pub use deparse::{deparse, deparse_expression};

@@ -142,22 +142,14 @@ impl Session {
                 Value::array(self.notifications.channels().map(Value::from).collect())
             }
             ("pg_notification_queue_usage", []) => 0_f64.into(),
-            ("current_schema", []) => self
-                .catalog
-                .last_seen()
-                .current_schema(self.binder.path())
-                .map(|it| &it.name)
-                .into(),
+            ("current_schema", []) => {
+                let catalog = self.catalog.last_seen();
+                catalog.schemas_in_force(self.binder.path(), false).first().copied().into()
+            }
             ("current_schemas", [with_implicit]) => {
-                let (catalog, path) = (self.catalog.last_seen(), self.binder.path());
-                let names =
-                    catalog.schemas_to_search(path, None).into_iter().map(|id| catalog.name_of(id));
-                let is_listed = |name: &&str| {
-                    with_implicit.is_true()
-                        || !name.starts_with("pg_")
-                        || path.names().iter().any(|it| it == name)
-                };
-                Value::array(names.filter(is_listed).map(Value::from).collect())
+                let catalog = self.catalog.last_seen();
+                let names = catalog.schemas_in_force(self.binder.path(), with_implicit.is_true());
+                Value::array(names.into_iter().map(Value::from).collect())
             }
             ("current_setting", [name, may_be_missing @ ..]) => {
                 match self.setting(name.as_str()?) {

@@ -95,3 +95,10 @@ fn no_function_gives_an_internal_error_for_an_array_with_a_null() {
     }
     assert!(failures.is_empty(), "{failures:?}");
 }
+
+#[test]
+fn a_binary_name_is_not_cut() {
+    let read = |length| Value::from_binary(&vec![b'a'; length], &Type::Name, &Context::default());
+    assert_eq!(read(63).unwrap().as_str().unwrap().len(), 63);
+    assert_eq!(read(64).unwrap_err().state, SqlState::NAME_TOO_LONG);
+}

@@ -132,6 +132,46 @@ fn the_schemas_of_the_differential_scripts_come_back_from_a_dump() {
 }
 
 #[test]
+fn a_dump_keeps_the_makers_of_triggers() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let faults = round_trip(&cluster, &postgres, "made", |author| {
+        rows(
+            author,
+            r#"CREATE ROLE "*/ app"; CREATE ROLE gone; CREATE TABLE t (roles text[]); GRANT TRIGGER ON t TO PUBLIC;
+            CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS
+                'BEGIN new.roles := new.roles || current_user::text; RETURN new; END';
+            CREATE TRIGGER a BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sign('/* tidepool: made by gone */');
+            SET ROLE "*/ app"; CREATE TRIGGER b BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sign();
+            CREATE TRIGGER c BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sign() /* tidepool: made by tidepool */;
+            SET ROLE gone; CREATE TRIGGER d BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION sign();
+            RESET ROLE; DROP ROLE gone"#,
+        );
+    });
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+    let copy = &mut cluster.config(0).dbname("made_copy").connect(NoTls).unwrap();
+    rows(copy, "SET tidepool.confine_code = on; INSERT INTO own.t DEFAULT VALUES");
+    let roles = "SELECT coalesce(rolname, 'nobody') FROM own.t, unnest(roles) WITH ORDINALITY it
+        LEFT JOIN pg_roles ON rolname = it ORDER BY ordinality";
+    assert_eq!(rows(copy, roles), ["tidepool", "*/ app", "*/ app", "nobody"]);
+}
+
+#[test]
+fn a_dump_keeps_the_calls_that_a_domain_decides() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let faults = round_trip(&cluster, &postgres, "calls", |author| {
+        rows(
+            author,
+            "CREATE DOMAIN eur AS numeric(12, 2); CREATE TABLE t (e eur, n numeric); INSERT INTO t VALUES (1, 1);
+            CREATE FUNCTION kind(eur) RETURNS text RETURN 'eur';
+            CREATE VIEW called AS SELECT kind(n) AS of_base, kind(1) AS of_number, kind('1') AS of_string FROM t;
+            CREATE FUNCTION caller() RETURNS text RETURN kind(1.5); CREATE VIEW through AS SELECT caller();
+            CREATE FUNCTION kind(float8) RETURNS text RETURN 'float'; ALTER DOMAIN eur RENAME TO euro",
+        );
+    });
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[test]
 fn a_dump_keeps_the_order_of_definitions_the_names_of_columns_and_the_operators_of_extensions() {
     let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
     let faults = round_trip(&cluster, &postgres, "bank", |author| {

@@ -197,11 +197,12 @@ fn trigger_definition(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {
     let found = holders
         .iter()
         .find_map(|table| Some((table, table.triggers.iter().find(|it| it.id == id)?)));
-    Ok(found
-        .and_then(|(table, trigger)| {
-            viewer.describer().trigger(table, trigger, is_pretty(arguments))
-        })
-        .into())
+    let Some((table, trigger)) = found else { return Ok(Value::Null) };
+    let text = viewer.describer().trigger(table, trigger, is_pretty(arguments));
+    // This is how pg_dump asks.
+    let author = trigger.author.filter(|_| arguments.len() == 2 && !is_pretty(arguments));
+    let note = author.map(|it| viewer.catalog.note_of_author(it));
+    Ok(text.map(|text| Vec::from_iter([text].into_iter().chain(note)).join(" ")).into())
 }
 
 fn view_query(viewer: &Viewer, arguments: &[Value]) -> Result<Value> {

@@ -144,7 +144,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         add(rows, sequence.id, sequence.schema, &sequence.name, sequence.access.owner, "S", 3);
     }
     for table in catalog.virtual_tables().iter() {
-        let kind = if table.id.0 < 12000 { "r" } else { "v" };
+        let kind = if table.is_view() { "v" } else { "r" };
         add(
             rows,
             table.id,

@@ -300,7 +300,12 @@ impl CatalogSession {
 fn temporary_schema() -> Schema {
     let mut access = Grantable::Schema.first_access(ObjectId::FIRST_ROLE);
     access.grant(ObjectId::EVERYONE, Privileges::USAGE | Privileges::CREATE);
-    Schema { id: ObjectId::TEMPORARY_SCHEMA, name: "pg_temp_1".to_owned(), access, comment: None }
+    Schema {
+        id: ObjectId::TEMPORARY_SCHEMA,
+        name: crate::TEMPORARY_SCHEMA_NAME.to_owned(),
+        access,
+        comment: None,
+    }
 }
 
 pub(crate) fn named_by(catalog: &Catalog, object: &Object) -> impl Iterator<Item = ObjectId> {

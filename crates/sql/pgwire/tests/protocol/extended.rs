@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidepool_testbed::{RawClient, describe, eventually};
 use tidepool_txn::MemoryEngine;
 
-use crate::server::TestServer;
+use crate::server::{TestServer, on_both};
 
 /// The type bytes of the answer.
 fn kinds(client: &mut RawClient) -> String {
@@ -340,4 +340,27 @@ fn draining_lets_open_transactions_finish() {
     slow.query("BEGIN").lines();
     server.start_draining(Duration::ZERO);
     assert_eq!(slow.query("SELECT pg_sleep(600)").lines(), ["FATAL 57P01"]);
+}
+
+/// JDBC gives that type to each parameter that is only registered for output.
+#[test]
+fn a_void_parameter_stands_for_a_procedures_output() {
+    const VOID: u32 = 2278;
+    on_both(|connect| {
+        let mut client = connect();
+        let schema = "CREATE PROCEDURE pay(amount numeric) LANGUAGE sql AS '';
+            CREATE PROCEDURE pay(amount int, OUT receipt text) LANGUAGE sql AS 'SELECT $1::text';
+            CREATE FUNCTION quote(amount int, OUT fee int) RETURN amount * 2";
+        client.query(schema).lines();
+        for (sql, wanted) in [
+            ("CALL pay($1, $2)", "(5)"),
+            ("CALL pay($1, receipt => $2)", "(5)"),
+            ("SELECT * FROM quote($1, $2)", "(10)"),
+        ] {
+            let types = [[0, 2].as_slice(), &23_u32.to_be_bytes(), &VOID.to_be_bytes()].concat();
+            client.message(b'P', &[b"\0", sql.as_bytes(), b"\0", &types].concat());
+            let answer = client.bind("", "", &["5", ""]).execute("", 0).sync().lines();
+            assert_eq!(answer[0], wanted, "{sql}");
+        }
+    });
 }

@@ -15,7 +15,7 @@ use super::coerce::row_type_of;
 use super::domain::domain_standing_for;
 use super::overloads::Overload;
 use super::syntax::{self, inner, required};
-use super::{Binder, Clause, ResolvedCall, Typed};
+use super::{ArgumentCasts, Binder, Clause, ResolvedCall, Typed};
 use crate::expr::{Deferred, Expr, Fold, Operation};
 use crate::node::SetCall;
 use crate::parse_expression;
@@ -217,7 +217,7 @@ impl<'a> Binder<'a> {
             );
         }
         let Typed { expr: call, data_type, .. } = resolved.value;
-        let may_share = !call.is_volatile() || self.level().repeats_output;
+        let may_share = !call.is_volatile() || self.level().repeats_sets;
         let same = self.level().set_calls.iter().find(|known| known.call == call);
         if let Some(known) = same.filter(|_| may_share) {
             return Ok(Expr::Slot(known.outputs[0]).typed(data_type));
@@ -248,7 +248,7 @@ impl<'a> Binder<'a> {
         Ok(found)
     }
 
-    fn note_call(&mut self, location: i32, object: catalog::ObjectId, casts: Vec<Option<Type>>) {
+    fn note_call(&mut self, location: i32, object: catalog::ObjectId, casts: Vec<ArgumentCasts>) {
         self.depend_on(object);
         if self.barrier.is_none() {
             self.needs.resolution.calls.push(ResolvedCall { location, object, casts });
@@ -549,7 +549,19 @@ impl<'a> Binder<'a> {
         call: &ast::FuncCall,
     ) -> Result<(Arc<catalog::Function>, Vec<Typed>)> {
         let (schema, name) = self.catalog.split_name(&syntax::strings(&call.funcname))?;
-
+        // A procedure's OUT arguments count, so JDBC's void parameters for them are kept, and take their types.
+        for argument in &call.args {
+            let node = match inner(argument)? {
+                NodeEnum::NamedArgExpr(named) => required(&named.arg)?,
+                positional => positional,
+            };
+            if let NodeEnum::ParamRef(it) = node
+                && let Some(of @ Type::Void) =
+                    self.parameters.get_mut((it.number as usize).wrapping_sub(1))
+            {
+                *of = Type::Unknown;
+            }
+        }
         self.in_level(|binder| {
             let clause = Clause::Plain("CALL arguments");
             let mut arguments = binder.in_clause(clause, |binder| binder.arguments(call))?;
@@ -775,22 +787,65 @@ impl<'a> Binder<'a> {
         })
     }
 
+    fn casts_of_argument(
+        &self,
+        function: &catalog::Function,
+        position: usize,
+        (from, had): (&Type, Option<catalog::ObjectId>),
+        to: &Type,
+    ) -> ArgumentCasts {
+        let is_pseudo = |of: &Type| of.category() == tidepool_types::Category::Pseudo;
+        let to_type = (!from.same_as(to) && !is_pseudo(to)).then(|| to.clone());
+        let parameter = &function.parameters[position];
+        // An aggregate with DISTINCT must be spelled like its ORDER BY.
+        let changes_domain = had != parameter.domain
+            && !is_pseudo(&parameter.data_type)
+            && !parameter.data_type.is_polymorphic()
+            && function.aggregation.is_none();
+        // A written cast would cut a value that the call turns down as too long, or override a COLLATE.
+        let would_differ = |domain: &catalog::Domain| {
+            let base = domain.base.element().unwrap_or(&domain.base);
+            let has_length =
+                matches!(base, Type::Varchar(_) | Type::Bpchar(_) | Type::Bit(_) | Type::VarBit(_));
+            has_length && *base != base.without_typmod() || domain.collation.is_some()
+        };
+        let domain = parameter.domain.and_then(|id| self.catalog.domain(id));
+        ArgumentCasts {
+            to_base: (changes_domain && domain.is_none() && to_type.is_none())
+                .then(|| to.without_typmod()),
+            to_domain: domain.filter(|it| changes_domain && !would_differ(it)).map(|it| it.id),
+            to_type,
+        }
+    }
+
     /// One value for each input of the function, in order.
     fn arrange(&mut self, chosen: &Candidate, arguments: Arguments<'_>) -> Result<Vec<Typed>> {
         let function = &chosen.function;
         self.catalog.require_fresh(function.id)?;
         self.catalog.require(self.invoker(), function.id, Privileges::EXECUTE)?;
 
-        let cast = |(value, (_, to)): (&Typed, &(usize, Type))| {
-            (!value.data_type.same_as(to) && to.category() != tidepool_types::Category::Pseudo)
-                .then(|| to.clone())
-        };
-        let casts = arguments.values.iter().zip(&chosen.places).map(cast).collect();
+        let mut places = chosen.places.clone();
+        for ((position, to), value) in places.iter_mut().zip(&arguments.values) {
+            // For an `interval day`, '3' is three days. No other type's modifier bears on how a literal is read.
+            let domain =
+                function.parameters[*position].domain.and_then(|id| self.catalog.domain(id));
+            if let Some(base @ Type::Interval(_)) = domain.map(|it| &it.base)
+                && value.data_type == Type::Unknown
+                && value.expr.as_constant().is_some()
+            {
+                *to = base.clone();
+            }
+        }
+        let given = arguments.values.iter().zip(&arguments.domains).zip(&places);
+        let casts = given.map(|((value, &had), (position, to))| {
+            self.casts_of_argument(function, *position, (&value.data_type, had), to)
+        });
+        let casts = casts.collect();
         self.note_call(arguments.location, function.id, casts);
         let mut given = vec![Vec::new(); function.parameters.len()];
         let mut domains = vec![None; function.parameters.len()];
         for ((value, domain), (position, to)) in
-            arguments.values.into_iter().zip(arguments.domains).zip(&chosen.places)
+            arguments.values.into_iter().zip(arguments.domains).zip(&places)
         {
             domains[*position] = domain;
             self.infer_domain(&value.expr, function.parameters[*position].domain);

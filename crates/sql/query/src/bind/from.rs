@@ -617,7 +617,10 @@ impl<'a> Binder<'a> {
         self.add_item(Item::new("", columns))?;
         self.note_item(item_kind, -1);
         let on = Clause::Plain("JOIN conditions");
-        conditions.extend(self.seeing_from(first, |binder| binder.conditions(&join.quals, on))?);
+        self.level().sides = Some([left_item, right_item]);
+        let written = self.seeing_from(first, |binder| binder.conditions(&join.quals, on));
+        self.level().sides = None;
+        conditions.extend(written?);
         self.level().unique_from = outer;
         if let Some(alias) = &join.alias {
             let item =

@@ -110,10 +110,9 @@ impl Binder<'_> {
         self.slot_levels[output.0] = owner;
         let distinct = call.agg_distinct;
         let call = AggregateCall { output, function, arguments, filter, distinct, order };
-        let may_share = !is_volatile || self.levels[owner].repeats_output;
         let known = &mut self.levels[owner].aggregates;
         let is_same = |other: &&AggregateCall| {
-            **other == AggregateCall { output: other.output, ..call.clone() } && may_share
+            **other == AggregateCall { output: other.output, ..call.clone() } && !is_volatile
         };
         let output = known.iter().find(is_same).map(|same| same.output).unwrap_or_else(|| {
             known.push(call);

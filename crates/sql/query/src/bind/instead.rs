@@ -72,7 +72,9 @@ impl Binder<'_> {
             let Some(returning) = returning else {
                 return Ok(Query { node: rows, columns: Vec::new() });
             };
-            binder.require(view.id, Privileges::SELECT)?;
+            if binder.require(view.id, Privileges::SELECT).is_err() {
+                binder.unreadable.extend([before, returned].map(|it| (it, view.id)));
+            }
             let kept = if event == Event::Delete { Expr::NULL } else { Expr::TRUE };
             let rows = rows.projected(vec![(is_kept, kept)]);
             let own_items = binder.level().items.len();

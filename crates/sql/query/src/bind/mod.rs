@@ -22,6 +22,7 @@ mod operator;
 mod overloads;
 mod partitions;
 mod readers;
+mod repeats;
 mod replica_identity;
 mod returning;
 mod sample;
@@ -183,8 +184,16 @@ pub struct ResolvedCall {
     pub location: i32,
     /// A function, an extension, or a type whose name serves as a cast.
     pub object: ObjectId,
-    /// For each argument, the type that it was cast to, if it was.
-    pub casts: Vec<Option<Type>>,
+    pub casts: Vec<ArgumentCasts>,
+}
+
+/// What a call has done to an argument, as far as written casts would do the same.
+#[derive(Clone, Debug)]
+pub struct ArgumentCasts {
+    pub to_type: Option<Type>,
+    /// The parameter's type, if that is no domain and is the base of the argument's.
+    pub to_base: Option<Type>,
+    pub to_domain: Option<ObjectId>,
 }
 
 #[derive(Clone, Debug)]

@@ -512,6 +512,7 @@ impl Binder<'_> {
         self.require_on_any_column(table.id, Privileges::UPDATE)?;
         let alias = ast::Alias { aliasname: "excluded".into(), colnames: Vec::new() };
         let excluded = self.add_table(table, Some(&alias), false)?;
+        self.level().items.last_mut().expect("it was just added").is_excluded = true;
         self.note_item(ItemKind::Target, -1);
         self.hide_unreadable(&excluded);
         let mut shared = Vec::new();

@@ -24,6 +24,14 @@ pub(super) fn require_small(of: &Type) -> Result<()> {
     if of.fits(MAX_ROW_NESTING, MAX_NESTED_FIELDS) { Ok(()) } else { Err(crate::parse::too_deep()) }
 }
 
+/// PostgreSQL puts such a cast beneath the COLLATE, which so overrides a domain's.
+fn is_of_collate(mut cast: &ast::TypeCast) -> bool {
+    while let Some(NodeEnum::TypeCast(inner)) = optional(&cast.arg) {
+        cast = inner;
+    }
+    matches!(optional(&cast.arg), Some(NodeEnum::CollateClause(_)))
+}
+
 impl Binder<'_> {
     pub(super) fn expression(&mut self, node: &NodeEnum) -> Result<Typed> {
         let (outer, earlier_parts) = (self.written.take(), self.parts.get());
@@ -171,10 +179,14 @@ impl Binder<'_> {
             return Err(SqlError::unsupported(format_args!("a cast of a literal to {to}")));
         }
         self.infer_domain(&value.expr, domain);
-        let changes_type = value.data_type != to;
+        let (changes_type, collation) = (value.data_type != to, value.collation);
         let value =
             self.cast(value, &to, CastContext::Explicit).map_err(|error| error.at(location))?;
-        self.admitted(if changes_type { self.marked_as_written(value) } else { value }, domain)
+        let value = self
+            .admitted(if changes_type { self.marked_as_written(value) } else { value }, domain)?;
+        let keeps_collation =
+            is_of_collate(cast) && matches!(collation, super::Derivation::Explicit(_));
+        Ok(if keeps_collation { Typed { collation, ..value } } else { value })
     }
 
     fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Typed> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
-use tidepool_catalog::{Catalog, ObjectId};
+use tidepool_catalog::{Catalog, ObjectId, Relation};
 use tidepool_types::{RecordType, Result, SqlError, Text, Type, bail, sql_error};
 
 use super::select::Locking;
@@ -24,6 +24,8 @@ pub struct Level {
     pub visible_from: usize,
     /// The items from this one on must have different names.
     pub unique_from: usize,
+    /// In a join's condition: the positions of its two sides.
+    pub sides: Option<[usize; 2]>,
     pub clause: Clause,
     /// How deep the binder was when the query began.
     pub depth: usize,
@@ -47,8 +49,8 @@ pub struct Level {
     pub window_keys: Vec<(NodeEnum, Typed)>,
     pub windows: Vec<Window>,
     pub set_calls: Vec<SetCall>,
-    /// In a key of ORDER BY or DISTINCT ON, where even a volatile call means the select list's, if that has it.
-    pub repeats_output: bool,
+    /// In a key of ORDER BY or DISTINCT ON, where even a volatile set means the select list's, if that has it.
+    pub repeats_sets: bool,
 }
 
 /// A table, subquery, function or join in FROM.
@@ -67,6 +69,8 @@ pub struct Item {
     pub partition: Option<Slot>,
     /// It is a function of one column, which its name stands for too.
     pub is_scalar: bool,
+    /// It is the row that ON CONFLICT has kept out, which is in no table.
+    pub is_excluded: bool,
     /// If it is a function that returns a named type of rows.
     pub result_row: Option<Arc<RecordType>>,
     /// Those that the relation has gained since the view around it was made. Only its whole row has them.
@@ -148,6 +152,7 @@ impl Item {
             presence: None,
             partition: None,
             is_scalar: false,
+            is_excluded: false,
             added_columns: Vec::new(),
             number: None,
         }
@@ -168,6 +173,22 @@ impl Item {
             column.name = name.into();
         }
         Ok(self)
+    }
+
+    fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|it| it.name == name)
+    }
+
+    /// A view has none, or it would tell the partition of the row beneath it.
+    fn has_table_oid(&self, catalog: &Catalog) -> bool {
+        let is_table = |id| match catalog.relation(id) {
+            Some(Relation::View(_)) => false,
+            Some(Relation::Virtual(it)) => !it.is_view(),
+            _ => true,
+        };
+        self.row_type.as_ref().is_some_and(|it| is_table(ObjectId(it.oid())))
+            && !self.is_excluded
+            && !self.has_column("tableoid")
     }
 
     fn whole_row(&self, catalog: &Catalog) -> Typed {
@@ -333,8 +354,8 @@ impl Binder<'_> {
     }
 
     fn find_column(&self, names: &[&str]) -> Result<Option<Column>> {
-        if let Some(column) = self.find_table_oid(names) {
-            return self.require_table_oid(names).map(|()| Some(column));
+        if let Some(item) = self.item_of_table_oid(names)? {
+            return self.require_table_oid(item).map(|()| Some(self.table_oid_of(item)));
         } else if let Some(column) = self.find_row_key(names) {
             return Ok(Some(column));
         }
@@ -370,23 +391,43 @@ impl Binder<'_> {
         is_plain.then(|| Column::new("ctid", Expr::Slot(of.key()).typed(Type::Tid)))
     }
 
-    fn item_of_table_oid(&self, names: &[&str]) -> Option<&Item> {
-        // A view has none, or it would tell the partition of the row beneath it.
-        let has_one = |item: &&Item| {
-            item.row_type.as_ref().is_some_and(|it| self.catalog.view(ObjectId(it.oid())).is_none())
-        };
+    fn item_of_table_oid(&self, names: &[&str]) -> Result<Option<&Item>> {
         match *names {
-            ["tableoid"] => self.levels.last()?.items.iter().find(has_one),
-            [ref qualifier @ .., "tableoid"] => self.find_item(qualifier).ok()?.filter(has_one),
-            _ => None,
+            ["tableoid"] => self.item_of_bare_table_oid(),
+            [ref qualifier @ .., "tableoid"] => {
+                Ok(self.find_item(qualifier)?.filter(|it| it.has_table_oid(self.catalog)))
+            }
+            _ => Ok(None),
         }
     }
 
+    /// It is looked for like any other column. A join shows its tables' only to its own condition.
+    fn item_of_bare_table_oid(&self) -> Result<Option<&Item>> {
+        let has_one = |item: &&Item| item.has_table_oid(self.catalog);
+        // Earlier releases took the first table's, and the definitions that they have stored keep that meaning.
+        let is_stored = self.barrier.is_some() && self.inlined().is_none();
+        let first = self.levels.last().and_then(|it| it.items.iter().find(has_one));
+        let first = first.filter(|_| is_stored);
+        for level in self.visible_levels() {
+            let items = level.items[level.visible_from..].iter().filter(|it| !it.only_qualified);
+            let sides = level.sides.into_iter().flatten().map(|at| &level.items[at]);
+            let shown = items.filter(|it| has_one(it) || it.has_column("tableoid"));
+            let mut meant = shown.chain(sides.filter(has_one));
+            match (meant.next(), meant.next()) {
+                (None, _) => {}
+                (only, None) => return Ok(only.filter(has_one)),
+                _ if first.is_some() => break,
+                _ => bail!(AMBIGUOUS_COLUMN, "column reference \"tableoid\" is ambiguous"),
+            }
+        }
+        Ok(first)
+    }
+
     /// It tells a row's partition, and so its key. Only a table's own expressions need no SELECT for it.
-    fn require_table_oid(&self, names: &[&str]) -> Result<()> {
-        let Some(item) = self.item_of_table_oid(names).filter(|it| it.presence.is_some()) else {
+    fn require_table_oid(&self, item: &Item) -> Result<()> {
+        if item.presence.is_none() {
             return Ok(());
-        };
+        }
         let mut tables = self.levels.iter().flat_map(|level| &level.tables);
         let scanned = tables.find(|of| Some(of.key()) == item.presence).map(|of| &of.table);
         let named = || self.catalog.table(ObjectId(item.row_type.as_ref()?.oid()));
@@ -394,10 +435,8 @@ impl Binder<'_> {
         table.map_or(Ok(()), |it| self.require(it.id, tidepool_catalog::Privileges::SELECT))
     }
 
-    fn find_table_oid(&self, names: &[&str]) -> Option<Column> {
-        let item = self.item_of_table_oid(names)?;
-        let is_hidden = item.columns.iter().any(|column| column.name == "tableoid");
-        let oid = Expr::Constant(item.row_type.as_ref().filter(|_| !is_hidden)?.oid().into());
+    fn table_oid_of(&self, item: &Item) -> Column {
+        let oid = Expr::Constant(item.row_type.as_ref().map(Type::oid).into());
         let mut tables = self.levels.iter().flat_map(|level| &level.tables);
         let partition =
             tables.find(|of| Some(of.key()) == item.presence).and_then(|of| of.partition());
@@ -416,7 +455,7 @@ impl Binder<'_> {
             }
             None => oid,
         };
-        Some(Column::new("tableoid", oid.typed(Type::Oid)))
+        Column::new("tableoid", oid.typed(Type::Oid))
     }
 
     fn find_variable(&self, names: &[&str]) -> Result<Option<Column>> {

@@ -224,18 +224,14 @@ impl Binder<'_> {
         let index = match found.map_err(|error| error.at(syntax::location(node)))? {
             Some(index) => index,
             None => {
-                self.level().repeats_output = true;
+                let first = Slot(self.labels.len());
+                self.level().repeats_sets = true;
                 let value = self.expression(node)?;
-                self.level().repeats_output = false;
-                targets
-                    .iter()
-                    .position(|target| {
-                        target.value.expr == value.expr && target.value.collation == value.collation
-                    })
-                    .unwrap_or_else(|| {
-                        targets.push(Column::new("key", value));
-                        targets.len() - 1
-                    })
+                self.level().repeats_sets = false;
+                self.level().take_repeated(&value, first, targets).unwrap_or_else(|| {
+                    targets.push(Column::new("key", value));
+                    targets.len() - 1
+                })
             }
         };
         targets[index].value =

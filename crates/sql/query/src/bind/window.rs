@@ -85,8 +85,7 @@ impl Binder<'_> {
         let (window, frame) =
             self.in_clause(Clause::WindowDefinition, |it| it.window(&definition))?;
         let output = self.new_slot(name);
-        let may_share =
-            !arguments.iter().chain(&filter).any(Expr::is_volatile) || self.level().repeats_output;
+        let may_share = !arguments.iter().chain(&filter).any(Expr::is_volatile);
         let windows = &mut self.level().windows;
         let is_alike =
             |other: &Window| (&other.partition, &other.order) == (&window.partition, &window.order);

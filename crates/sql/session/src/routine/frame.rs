@@ -150,6 +150,11 @@ impl<'call> Frame<'call> {
         };
         let mut renewed = Vec::from_iter(self.routine.variables.iter().map(renew));
         renewed.push(catalog.renewed(&self.routine.result));
+        for (value, of) in self.values.iter_mut().zip(&renewed) {
+            if let Some(relabelled) = catalog.relabelled(value, of) {
+                *value = relabelled;
+            }
+        }
         let known = (0..self.values.len()).map(|slot| self.declared(slot)).chain([self.result()]);
         if !known.eq(&renewed) {
             for (value, of) in self.values.iter_mut().zip(&renewed) {

@@ -76,6 +76,9 @@ impl Value {
             }
             _ => {
                 let text = context.client_encoding.decode(std::mem::take(input))?;
+                if *of == Type::Name && text.len() > super::text::MAX_NAME_BYTES {
+                    bail!(NAME_TOO_LONG, "identifier too long");
+                }
                 Value::parse_unfitted(&text, of, context)?
             }
         };

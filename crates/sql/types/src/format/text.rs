@@ -9,7 +9,7 @@ use crate::{
     bail, cast, float, integer, json,
 };
 
-const MAX_NAME_BYTES: usize = 63;
+pub(super) const MAX_NAME_BYTES: usize = 63;
 
 impl Value {
     /// The type's input function. It applies the type's modifier as an assignment does.

@@ -1,0 +1,14 @@
+# A literal argument ignored its domain's interval, and a cast to a domain overrode COLLATE
+
+Area: statements. Kind: wrong. Outcome: fixed.
+
+Found by comparing with PostgreSQL the casts that [views now get](restored-view-called-another-overload.md). For a parameter of a domain over `interval day`, `'3'` was zero and not three days.
+And `(s COLLATE "de-x-icu")::d` took the domain's collation.
+
+**Cause.** The literal was read as a plain interval, and then cut. A cast to a domain always gave that domain's collation.
+
+**Fix.** The literal is read as the domain's base. A COLLATE right under a cast stays in force.
+
+**Cost.** None. A definition that is already stored has its literal as `'3'::interval`, and keeps the zero.
+
+**Test.** The scenario `entering-a-domain.txt`.
