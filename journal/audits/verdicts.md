@@ -216,14 +216,16 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Logs and `tidepool.env` readable by all | fixed | Both have mode 0600 |
 | A refused CREATE SUBSCRIPTION or USER MAPPING logs its password | fixed | `cluster/passwords.rs`; tried again |
 | A publication's new owner, another database's slot, a stored setting with a dot | fixed | `rights::what_postgresql_denies_is_denied` |
-| `RETURNING 1` on a view with an INSTEAD OF trigger needs SELECT | open | Seen again. Stricter than PostgreSQL, and has no test |
+| `RETURNING 1` on a view with an INSTEAD OF trigger needs SELECT | fixed | `returning-from-triggers.txt` |
 | `SET app.key = secret` in the statistics; CREATE TABLE AS EXECUTE logs a password | fixed | `no_constant_survives`, `audit_trail::a_password_is_hidden_…` |
 | DISCARD ALL fails by a timeout | no bug | By reading: any passing failure of a reset ends the connection (`resets.rs` tests others) |
 | `pg_read_all_stats` may use the console | no bug | It can read the same in SQL |
 | Confined code uses its caller's cursors and advisory locks | fixed | `confinement::confined_code_leaves_…` |
 | `old.tableoid` through a view | fixed | `hidden_values::tableoid_and_…` |
-| A password that nothing calls one is logged | open | `audit_logs_a_password_that_is_not_called_one.py`. It is an ordinary value when it is logged, so only hiding all literals would help |
-| A restored trigger runs as its table's owner | open | `restored_trigger_escapes_confine_code.py`. pg_dump has no place for its maker, and guessing one from the grants would break owners' own triggers |
+| A password that nothing calls one is logged | open | `audit_logs_a_password_that_is_not_called_one.py`. Its record is written before any statement makes it a password, and up to then is like that of any other value. Hiding settings' values would miss a table's; `pgaudit.log_statement = off` hides all |
+| An unquoted value of a stored setting in the statistics, or of a password's in the trail | fixed | `no_constant_survives`, `no_statement_logs_a_password` |
+| A node without a lease judges logins | fixed | `it_judges_no_login_by_the_roles_that_it_last_knew` |
+| A restored trigger runs as its table's owner | fixed | `a_dump_keeps_the_makers_of_triggers`. PostgreSQL records no maker, so its dumps have none to restore |
 
 ## Schema
 
@@ -253,29 +255,42 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Old indexes on functions with mended queries | fixed | `its_indexes_on_functions_with_mended_queries_are_rebuilt`. It still goes by a body's words |
 | An old index or column that follows DateStyle | lookups fixed, and the check names it; duplicates and the dump open | `its_indexes_that_follow_the_styles_...`; `upgrade_leaves_old_definitions.py` |
 | A failed rebuild leaves a stale unique index in charge | open | `upgrade_leaves_old_definitions.py`. No fix was tried: 55000 would stop writes to sound tables again |
-| An upgraded view prints a call without its domain's cast | open | `upgrade_leaves_old_definitions.py`. Its text calls another overload |
-| A volatile aggregate within an ORDER BY key is shared | open | `order_by_shares_a_volatile_aggregate.py`. Plain calls run as often as in PostgreSQL |
+| An upgraded view prints a call without its domain's cast | open | `upgrade_leaves_old_definitions.py`. Its text calls another overload. No step of the upgrade respells texts |
+| So does a new definition | fixed for views and bodies, open for tables' expressions and limited lengths | `a_dump_keeps_the_calls_that_a_domain_decides`; `restored_call_reaches_another_overload.py` |
+| A rebuild lacks a setting that only clients set | open | `upgrade_leaves_old_definitions.py`. The setting is stored nowhere, and a sound entry differs from the rebuild's just as a stale one does |
+| A volatile aggregate within an ORDER BY key is shared | fixed | `repeated-keys.txt` |
+| A literal for a domain's interval; COLLATE under a cast to a domain | fixed | `entering-a-domain.txt` |
+| JDBC's OUT parameter of a procedure | fixed | `a_void_parameter_stands_for_a_procedures_output` |
+| A bare `tableoid` | fixed | `whose-tableoid.txt` |
 | The binder weighs the subtree at each level | no bug | Only time, and bounded by the limits on depth and parts: 200,000 parts 1,400 deep took 0.8 to 2.9 s, and 0.65 to 2.9 s one deep |
 | A subquery stops guarding a LATERAL item | not shown | The lead's query answers as PostgreSQL 18 |
 | A nested WITH under NOT MATERIALIZED, or in an unread column | fixed | `unread-subqueries.txt` |
 | Inlining: an updatable `f(a)`, an ungrouped argument, ROLLUP of equal arguments | not shown | Each answers as PostgreSQL 18 |
-| `text_pattern_ops` on `citext` | fixed for new indexes | `classes-of-other-types.txt`, `scripts/extensions.sql` |
+| A unique index with a class of another string type | open | `unique_index_ignores_its_operator_class.py`. [One fix was undone, and another would break foreign keys](../bugs/unique-index-ignored-its-operator-class.md) |
 | The order of `hstore` | no bug | It does differ. PostgreSQL gives that order no meaning, and ours is in stored keys |
-| A running function, or a prepared statement, across RENAME VALUE | open, no test | Both seen. The variable prints the old label, and the statement reads its literal anew |
-| `from_sql`; a default's zone; `security_barrier=false`; a sequence's UNLOGGED; `current_schema()` of an unused `pg_temp`; 23505 in REFRESH | open, no test | All seen. No row of a user's table differs |
-| A stored value meets its domain's check again | open, no test | Seen, also in `SET x = x` and INSERT ... SELECT under a NOT VALID check. It is an error, and not silent |
+| A running function across RENAME VALUE | fixed | `renamed-labels.txt` |
+| A prepared statement reads a renamed label anew | no bug | Seen. So does PostgreSQL 15 whenever it plans again: it gave the old label's rows in one try, and the new one's in another |
+| `current_schema()` of an unused `pg_temp` | fixed | `temporary-schema-in-the-path.txt` |
+| A default's zone; `security_barrier=false`; a sequence's UNLOGGED | open | `catalogs_differ_in_details.py`. No row of a user's table differs |
+| A stored value meets its domain's check again; `from_sql`; 23505 in REFRESH; DISABLE TRIGGER ALL; an index on a call that checks a domain | open | `needless_or_other_errors.py`. Each is an error, and not silent |
 | An IMMUTABLE call with constants is not folded; BETWEEN computes its operand once | no bug | Seen. PostgreSQL's counts come from its planning and rewriting |
 | A polymorphic literal is checked against a domain | no bug | Seen with a function in SQL, whose unused argument PostgreSQL drops by inlining |
 | A partition's NEW as its parent's row | fixed | `rows-of-partitions.txt` |
 | An enum variable after ADD VALUE and COMMIT; a volatile row with an ICU field as a sort key | not shown | One try each, equal to PostgreSQL |
 | A first domain makes an old unique index refuse writes; the check's 42704 | not shown | One try each, after an upgrade from `69d893fa` |
 | `power`, `width_bucket`, an interval's quarter, `to_char` | no bug | Equal to PostgreSQL 15, or 0A000 |
-| The protocol's leads: late failures, binary `name`, BINARY cursors, CALL in a pipeline, SET between fetches, a demotion; gaps in `serial` | not tried | |
+| A binary `name` is cut | fixed | `a_binary_name_is_not_cut` |
+| Execute on a BINARY cursor gives binary | no bug | By reading: Describe names the same format, so no value is misread |
+| CALL that commits later in a pipeline | no bug | Seen: 2D000, which is the rule of PostgreSQL 18 |
+| SET between two fetches; gaps in `serial` | no bug | A STABLE function may keep its value for a statement, and a sequence may skip. A failed INSERT of 1,000 rows drew 256 for PostgreSQL's 2 |
+| Late failures in `release_output`; 57P03 after a commit in a demotion | not tried | By reading, a demotion takes the drain's path (`Server::refusal`), which `drains.rs` tests |
 | K46, the regression replay | fixed | Each excuse now allows one recorded answer, another order, or for oids and plans other rows in the same columns. The 83 under order, volatility, limits and failed indexes were read: one hid a repeated call in ROWS FROM (`unread-subqueries.txt`). Those about catalogs were recorded unread |
-| K46, isolation specs, Rails and Django | not tried | |
+| K46, isolation specs | no bug | The 11 whose outcomes differ were played again and read. Each difference is an error here, the outcome of arriving later, another plan or message, or a failure that waits for the commit. `updwctefail` gives what PostgreSQL gives without a wait |
+| K46, Rails and Django | not tried | |
 | W7, a plain dump changes the order of text | no bug | Not run. Such a dump does not hold its database's collation, so nothing that restores it can know |
 | W11, `uuidv7()` | fixed | `own-newer-functions.txt` |
-| W11, an old row that its CHECK turns down; a copied cluster's backup | not tried | |
+| W11, an old row that its CHECK turns down | no wrong answer; open for increments | Tried with a replaced function: queries find the row, since no plan trusts a check. An increment of another column passes (`invalid_statement_is_run.py`) |
+| W11, a copied cluster's backup | not tried | |
 | The check lacks a role's `search_path` | fixed | `an_index_is_checked_with_its_owners_search_path` |
 | DDL with a pending check; SELECT INTO under EXECUTE | fixed | `ddl-before-deferred-checks.txt`, `rows-of-expressions.txt` |
 | K36 | open | `valid_statement_gets_another_error.py`; 92 and 113. No fix was tried |

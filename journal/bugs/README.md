@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
+Of 841: 812 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -30,18 +30,22 @@ Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
+| security | [A restored trigger ran as its table's owner in spite of `confine_code`](restored-trigger-lost-its-maker.md) | fixed |
 | security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
 | security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
 | security | [Two spellings let a secret into the log and the statistics](secrets-in-execute-and-set.md) | fixed |
 | security | [A stalled log lost the record of a COMMIT](stalled-log-loses-a-commits-record.md) | fixed |
 | security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
 | security | [`tableoid` and the WHERE of COPY revealed withheld columns](tableoid-and-copy-revealed-columns.md) | fixed |
+| security | [A setting's value reached the statistics and the log if it had no quotes](unquoted-value-of-a-stored-setting-was-kept.md) | fixed |
 | security | [A view told its row's partition](view-tells-its-rows-partition.md) | fixed |
 | security | [Five ways to use a watched table left no proper record](ways-round-the-audit-trail.md) | fixed |
+| wrong | [A node that was cut off turned down a right password](login-was-judged-without-a-lease.md) | fixed |
 | stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
 | promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |
 | promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
 | promise | [A statement could not be prepared by a role that may not run it](prepare-needed-the-rights-of-its-execution.md) | fixed |
+| promise | [RETURNING of a constant needed SELECT on a view with an INSTEAD OF trigger](returning-needed-select-on-a-view.md) | fixed |
 | promise | [Clients with an old password locked out those with the new one](stale-password-locked-the-application-out.md) | fixed |
 | promise | [A stored setting that no longer applied kept libpq from logging in](stale-setting-locked-a-role-out.md) | fixed |
 | promise | [Any role could watch other roles' loads, index builds and sessions](views-showed-other-roles-work.md) | fixed |
@@ -713,6 +717,8 @@ Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A materialized view that reads itself lost its earlier rows at REFRESH](refresh-reads-its-own-view-empty.md) | refused |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
 | loss | [An upgrade rewrote booked values, or closed their table](upgrade-rewrote-booked-values.md) | fixed |
+| wrong | [A bare `tableoid` was that of the query's first table](bare-tableoid-took-the-first-table.md) | fixed |
+| wrong | [A `name` of over 63 bytes was cut in binary format](binary-name-was-cut.md) | fixed |
 | wrong | [A call ignored its arguments' domains](calls-ignored-domains.md) | fixed |
 | wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
@@ -779,6 +785,7 @@ Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [After a rename, DDL missed another connection's temporary view](rename-hides-a-temporary-view.md) | fixed |
 | wrong | [A replaced function revived a stale index](replaced-function-revived-a-stale-index.md) | fixed |
 | wrong | [The check of replica identities guessed which partitions a write reaches](replica-identity-went-by-a-guess.md) | fixed |
+| wrong | [A restored view called another overload, if only a domain told the two apart](restored-view-called-another-overload.md) | fixed |
 | wrong | [`old.tableoid` and `new.tableoid` named the parent](returning-named-the-parent.md) | fixed |
 | wrong | [ALTER TYPE of a partitioned table left orphans](retyped-key-left-orphans.md) | fixed |
 | wrong | [After ALTER TYPE a partial index depended on each writer's time zone](retyped-partial-index.md) | fixed |
@@ -796,10 +803,12 @@ Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [ON DELETE SET DEFAULT stored the partition's default](set-default-used-the-partitions.md) | fixed |
 | wrong | [A function in SQL that returns a set ran to its end under a LIMIT](set-function-runs-to-its-end.md) | fixed |
 | wrong | [A skipped write hid a function's write](skipped-write-hides-a-functions-write.md) | fixed |
+| wrong | [A part of a sort key shared a volatile aggregate with the select list](sort-key-shared-a-volatile-aggregate.md) | fixed |
 | wrong | [`statement_timestamp()` advanced within a query string](statement-timestamp-advances-in-a-query-string.md) | fixed |
 | wrong | [In ON CONFLICT and MERGE, `SET (a, b) = (SELECT ...)` ran its subquery once for each column](subquery-of-several-columns-runs-for-each.md) | fixed |
 | wrong | [A suspended portal found a later row](suspended-portal-had-no-snapshot.md) | fixed |
 | wrong | [Another connection could drop what a temporary object needed](temporary-object-loses-its-ground.md) | fixed |
+| wrong | [The temporary schema was passed over in the search path](temporary-schema-was-missed-in-the-path.md) | fixed |
 | wrong | [A total over a sorted view counted only one page](total-over-a-sorted-view.md) | fixed |
 | wrong | [Two volatile calls became one](two-volatile-calls-become-one.md) | fixed |
 | wrong | [A unique index ignored the equality of its operator class](unique-index-ignored-its-operator-class.md) | left |
@@ -812,8 +821,11 @@ Of 829: 800 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [An upgrade missed the indexes whose functions had mended queries](upgrade-missed-indexes-of-mended-queries.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index in another time zone](upgrade-rebuilt-a-sound-index-in-another-zone.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index without its clients' settings](upgrade-rebuilt-an-index-without-clients-settings.md) | fixed |
+| wrong | [A literal argument ignored its domain's interval, and a cast to a domain overrode COLLATE](value-entered-a-domain-otherwise.md) | fixed |
+| wrong | [A running routine's variable kept a label's old name](variable-kept-a-renamed-label.md) | fixed |
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
 | wrong | [A write through a view stored the table's default, where PostgreSQL stores the view's](view-took-its-tables-default.md) | fixed |
+| wrong | [JDBC could not call a procedure with an OUT parameter, or called another](void-parameter-of-a-call-was-dropped.md) | fixed |
 | wrong | [A volatile key was computed twice](volatile-key-computed-twice.md) | fixed |
 | wrong | [A percentile of a volatile row lost its collation](volatile-row-loses-its-collation.md) | fixed |
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |

@@ -1,6 +1,6 @@
 """The audit trail logs a password that nothing in its statement or routines calls one.
 
-Here it goes into a setting, from which the next statement gives it to a role.
+Here it goes into a setting or a table, from which the next statement gives it to a role.
 
 Cause: a statement's strings are hidden only if it, or a routine that it calls, mentions a password.
 
@@ -12,12 +12,12 @@ import time
 from harness import Cluster, main, same
 
 
-def run(setting):
+def run(keeping, reading):
     with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
         admin = cluster.connect()
-        admin.ok("create user teller; set pgaudit.log = 'all'")
-        admin.ok(f"select set_config('{setting}', 'sesame', false)")
-        admin.ok(f"do $$ begin execute format('alter role teller password %L', current_setting('{setting}')); end $$")
+        admin.ok("create user teller; create table kept (phrase text, password text); set pgaudit.log = 'all'")
+        admin.ok(keeping)
+        admin.ok(f"do $$ begin execute format('alter role teller password %L', {reading}); end $$")
         cluster.connect(user="teller", password="sesame")
         admin.ok("select 'the end'")
         deadline = time.monotonic() + 30
@@ -27,12 +27,16 @@ def run(setting):
         same("lines with the password", [line for line in cluster.log("node0").splitlines() if "sesame" in line], [])
 
 
-def under_another_name():
-    run("app.phrase")
+def in_a_setting():
+    run("select set_config('app.phrase', 'sesame', false)", "current_setting('app.phrase')")
+
+
+def in_a_table(column="phrase"):
+    run(f"insert into kept ({column}) values ('sesame')", f"(select {column} from kept)")
 
 
 def control():
-    run("app.password")
+    in_a_table("password")
 
 
-main(under_another_name, control)
+main(in_a_setting, in_a_table, control)
