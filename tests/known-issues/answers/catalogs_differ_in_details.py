@@ -1,6 +1,6 @@
 """The catalogs leave out two options that have no effect, and print a default's moment in UTC.
 
-Causes: the stored forms of a view and a sequence have no place for those options. A default is kept and printed as text.
+Causes: the stored forms of a view and a sequence have no place for those options. A default is kept as text.
 
 Should: each as in PostgreSQL.
 """
@@ -15,7 +15,8 @@ def shows(statements, wanted):
 
 def no_barrier():
     shows(
-        "create view v with (security_barrier = false) as select 1; select reloptions from pg_class where relname = 'v'",
+        """create view v with (security_barrier = false) as select 1;
+        select reloptions from pg_class where relname = 'v'""",
         "{security_barrier=false}",
     )
 

@@ -1,4 +1,4 @@
-"""After a dump is restored, a call may reach an overload that was added later, if a domain is all that tells the two apart.
+"""After a dump is restored, a call may reach a later overload, if only a domain tells the two apart.
 
 Views and function bodies are safe, unless the domain has a length or a collation. A table's own expressions are not.
 
@@ -13,7 +13,8 @@ from harness import Cluster, main, same
 
 def run(base, definition, statement):
     with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
-        cluster.connect().ok(f"""create domain code as {base}; create function kind(code) returns text immutable return 'code';
+        cluster.connect().ok(f"""create domain code as {base};
+            create function kind(code) returns text immutable return 'code';
             {definition};
             create function kind(text) returns text immutable return 'text'""")
         same("the function that was called", restored(cluster).one(statement), "code")

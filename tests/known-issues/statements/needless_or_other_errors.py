@@ -1,7 +1,8 @@
 """A few rare statements fail where PostgreSQL runs them, or with another SQLSTATE. None changes a row wrongly.
 
 Causes: a write checks the domain of each value that it stores, wherever that came from. A domain's check makes a call
-count as not immutable. A partition's foreign keys are switched off together. A concurrent refresh leaves duplicates to the index.
+count as not immutable. A partition's foreign keys are switched off together. A concurrent refresh leaves
+duplicates to the index.
 
 Should: each ends as in PostgreSQL.
 """
@@ -34,7 +35,8 @@ def index_on_a_call_that_checks_a_domain():
 
 def disabled_key_of_a_partition_with_its_own():
     ends(
-        """create table parent (id int primary key); create table root (a int references parent, b int) partition by list (b);
+        """create table parent (id int primary key);
+        create table root (a int references parent, b int) partition by list (b);
         create table leaf partition of root default; alter table leaf add foreign key (b) references parent;
         alter table root disable trigger all""",
         "insert into root values (1, null)",
