@@ -30,7 +30,6 @@
 - `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - The simulator does not exercise `txn/src/transaction/waits.rs`.
 - A node whose clock is far ahead passes on no right time, so a row that changes hands through it may lose its order of times.
-- The archive began a new folder after two stores were down for 40 s. That was not tried again after logs came to be shelved.
 - A writer was seen to pass a waiting `LOCK ... IN EXCLUSIVE MODE`. Whether that can starve it is not known.
 
 ## Seen, and judged harmless

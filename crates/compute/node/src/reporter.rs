@@ -52,7 +52,8 @@ impl Reporter {
         let installed_through = transactions.installed_through(round.issued, stale);
         self.waits = shard.cache.report_waits();
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
-        let [held_after, stored_after] = self.holds.limits(shard.now, round, saved_through);
+        let [held_after, stored_after] =
+            self.holds.limits(shard.now, shard.standing.lease_until, round, saved_through);
         let needed_after =
             match shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me) {
                 true => self.retention.limit(shard.table_locks.schema_version, round),

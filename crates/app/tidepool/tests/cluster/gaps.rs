@@ -407,3 +407,36 @@ fn the_first_node_to_join_again_need_not_have_been_the_last_to_be_evicted() {
     wait_for_the_archive(&archive);
     assert_eq!(files(&archive).len(), 1);
 }
+
+/// Without most stores, the nodes have no leases. With most but not the logs' own, they have leases and can't commit.
+#[test]
+fn the_archive_outlasts_an_outage_that_is_longer_than_a_hold() {
+    let cases = [
+        ("", "store1 store2"),
+        ("", "store0 store1 store2"),
+        ("", "node0 node1"),
+        ("", "node0 node1 store0 store1 store2"),
+        ("--stores 6", "store3 store4 store5"),
+    ];
+    side_by_side(cases, |(shape, victims)| {
+        let cluster = start(&format!("--nodes 2 --threads 1 {shape}"));
+        let archive = cluster.scratch().join("archive");
+        rows(&mut cluster.connect(0), "CREATE TABLE payments AS SELECT 1");
+        let backup = followed(&cluster, &archive);
+        let mut tellers = [0, 1].map(|node| cluster.connect(node));
+        victims.split(' ').for_each(|victim| cluster.pause(victim));
+        std::thread::scope(|scope| {
+            for teller in &mut tellers {
+                scope.spawn(|| teller.batch_execute("INSERT INTO payments VALUES (2)").ok());
+            }
+            std::thread::sleep(Duration::from_secs(36));
+            victims.split(' ').for_each(|victim| cluster.resume(victim));
+        });
+        wait_for_the_archive(&archive);
+        assert_eq!(files(&archive).len(), 1, "{victims}");
+        stop(backup);
+        let expected = rows(&mut cluster.connect(0), "TABLE payments ORDER BY 1");
+        let restored = restore(&archive, &[]);
+        assert_eq!(rows(&mut restored.connect(0), "TABLE payments ORDER BY 1"), expected);
+    });
+}

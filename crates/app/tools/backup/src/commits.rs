@@ -9,13 +9,15 @@ use tidepool_base::Timestamp;
 use tidepool_base::control::Member;
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Bookmarks, Logs, Mark, Operator, ServerError, Witness};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::archive::{Origin, Segment, aside};
 use crate::history::Notes;
+use crate::patience::Patience;
 use crate::{Error, history};
 
 const CENSUS_INTERVAL: Duration = Duration::from_secs(5);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// How long after another evicted holder a witness may join again.
 const REJOIN_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -182,9 +184,22 @@ impl<'a> Commits<'a> {
     }
 
     /// Everything from the end of the last segment until now. The logs are no longer held for the
-    /// last one, so the caller must have stored it, or else changed the holder. After
-    /// [`Error::Cluster`] it may try again.
-    pub async fn next_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, Reading), Error> {
+    /// last one, so the caller must have stored it, or else changed the holder.
+    pub async fn next_segment(
+        &mut self,
+        notes: &Notes<'_>,
+        patience: &Patience,
+    ) -> Result<(Segment, Reading), Error> {
+        self.held_after = self.archived;
+        let keeping = keep_holds(self.operator, self.holder, self.held_after);
+        tokio::select! {
+            outcome = patience.persist(async || self.read_segment(notes).await) => outcome,
+            () = keeping => unreachable!(),
+        }
+    }
+
+    /// After [`Error::Cluster`] it may be tried again.
+    async fn read_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, Reading), Error> {
         let (operator, after) = (self.operator, self.archived);
         if self.census.as_ref().is_none_or(|(taken, _)| taken.elapsed() >= CENSUS_INTERVAL) {
             self.census = Some((Instant::now(), Census::take(operator).await?));
@@ -192,7 +207,6 @@ impl<'a> Commits<'a> {
         let asked = jiff::Timestamp::now();
         let Mark { through: present, view, newest_incarnation } = operator.mark().await?;
         let until = jiff::Timestamp::now();
-        self.held_after = after;
         let before = self.renew(&view.members).await?;
 
         let mut logs = Logs::read(operator, &view, after, present).await?;
@@ -260,6 +274,15 @@ impl<'a> Commits<'a> {
         let members = self.operator.view().await.unwrap_or_default().members;
         let release = |member| self.operator.release_logs(member, self.holder, self.held_after);
         join_all(members.iter().map(release)).await;
+    }
+}
+
+/// Runs for ever. A cluster that can't commit gives no segment, and the holds must not lapse while one is awaited.
+async fn keep_holds(operator: &Operator, holder: u64, after: Timestamp) {
+    loop {
+        sleep(RENEWAL_INTERVAL).await;
+        let members = operator.view().await.unwrap_or_default().members;
+        join_all(members.iter().map(|member| operator.hold_logs(member, holder, after))).await;
     }
 }
 

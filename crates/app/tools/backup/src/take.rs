@@ -345,11 +345,8 @@ impl Run<'_> {
             if is_last && number > first {
                 self.notes.write().await;
             }
-            let (mut segment, reading) = self
-                .source
-                .patience
-                .persist(async || commits.next_segment(&self.notes).await)
-                .await?;
+            let (mut segment, reading) =
+                commits.next_segment(&self.notes, &self.source.patience).await?;
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
             segment.moments.retain(|moment| moment.snapshot >= segment.after);

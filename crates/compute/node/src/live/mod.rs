@@ -305,6 +305,9 @@ impl LiveShard {
         shard.advance(now);
         match event {
             ControlEvent::Lease { until } => {
+                if (shard.standing.lease_until..until).contains(&now) {
+                    self.reporter.holds.outlast_lapse(now, shard.standing.lease_until);
+                }
                 shard.standing.lease_until = shard.standing.lease_until.max(until);
                 self.transactions.offer_unvouched_replies(shard);
                 self.transactions.unpark(shard);

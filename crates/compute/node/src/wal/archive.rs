@@ -61,7 +61,7 @@ struct Hold {
     since: Moment,
     renewed: Moment,
     moved: Moment,
-    /// For how long it had not been renewed when it was copied.
+    /// How old it was at `renewed`, if it was then only copied or taken up again.
     head_start: Duration,
     /// Holds that lasted until this one had begun. It vouches for all that they would.
     forebears: BTreeSet<Witness>,
@@ -94,6 +94,7 @@ impl Holds {
     pub(crate) fn limits(
         &mut self,
         now: Moment,
+        lease_until: Moment,
         round: &Round,
         saved_through: Timestamp,
     ) -> [Timestamp; 2] {
@@ -101,7 +102,7 @@ impl Holds {
             hold.after < saved_through || round.some_log_is_full && now - hold.moved >= STRIDE
         };
         self.0.retain(|_, hold| {
-            now - hold.renewed + hold.head_start < HOLD_LIFE
+            now.min(lease_until) - hold.renewed + hold.head_start < HOLD_LIFE
                 && !(round.some_shelf_is_full && is_passed(hold))
         });
         let keeping_up = self.0.values().filter(|hold| !is_passed(hold)).map(|hold| hold.after);
@@ -127,6 +128,14 @@ impl Holds {
             (hold.after, hold.moved) = (after, now);
         }
         hold.witnesses(me)
+    }
+
+    /// For a shard that gets a lease again. It could commit nothing in between, so that time does not count.
+    pub(crate) fn outlast_lapse(&mut self, now: Moment, lease_ended: Moment) {
+        for hold in self.0.values_mut() {
+            hold.head_start += lease_ended - hold.renewed;
+            hold.renewed = now;
+        }
     }
 
     /// For a shard whose incarnation has ended. Its next one keeps the logs from its first report on.
