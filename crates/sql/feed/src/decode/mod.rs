@@ -146,8 +146,8 @@ pub(crate) struct Decoder {
     known_tables: FxHashMap<Vec<u8>, Option<Arc<Shown>>>,
     chunks: VecDeque<Row>,
     records: Unpacked,
-    /// The present chunk's.
-    tables: Vec<Option<Arc<Shown>>>,
+    /// The present chunk's. One that can't be shown fails only the transactions that need it.
+    tables: Vec<Result<Option<Arc<Shown>>>>,
     /// Of the next record.
     position: Lsn,
     finished: Lsn,
@@ -228,7 +228,7 @@ impl Decoder {
             self.take_record(record, position, context)
         } else if !self.records.is_used_up() {
             let (mut records, position) = (std::mem::take(&mut self.records), self.position);
-            let shown = |number: u32| self.tables.get(number as usize).cloned().ok_or_else(damaged);
+            let shown = |number: u32| self.tables.get(number as usize).ok_or_else(damaged)?.clone();
             let record = records.take::<Record<'_>>()?.map_tables(shown);
             self.position.0 += record.width();
             let need = self.take_record(record, position, context);
@@ -245,7 +245,7 @@ impl Decoder {
         let mut records = Unpacked::new(chunk.compressed)?;
         self.tables.clear();
         for Bytes(description) in records.take::<Vec<_>>()? {
-            let shown = self.shown(description)?;
+            let shown = self.shown(description);
             self.tables.push(shown);
         }
         (self.records, self.position) = (records, chunk.start);

@@ -1,6 +1,6 @@
 //! What must not end a consumer's stream, or its node.
 
-use tidepool_testbed::rows;
+use tidepool_testbed::{rows, sqlstate};
 
 use super::Consumer;
 use crate::start;
@@ -35,4 +35,32 @@ fn a_stream_outlasts_the_statement_timeout() {
         let (position, _) = messages.find(|it| it.1 == "COMMIT").unwrap();
         consumer.confirm(position);
     }
+}
+
+/// The three commits are sent at once, so that the feed stores them in one chunk.
+#[test]
+fn a_commit_that_cannot_be_decoded_keeps_back_neither_of_its_neighbours() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    let schema = "CREATE TABLE good (id int); CREATE TABLE bad (id int, one int, other int);
+        CREATE PUBLICATION p FOR TABLE good, bad (one); CREATE PUBLICATION q FOR TABLE bad (other)";
+    rows(client, schema);
+    rows(client, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+    rows(client, "SELECT pg_create_logical_replication_slot('all', 'test_decoding')");
+    let commits = "DO $$ BEGIN INSERT INTO good VALUES (1); COMMIT;
+        INSERT INTO bad VALUES (2); COMMIT; INSERT INTO good VALUES (3); END $$";
+    rows(client, commits);
+    let ends =
+        "SELECT lsn FROM pg_logical_slot_peek_changes('all', NULL, NULL) WHERE data ~ '^COMMIT'";
+    let ends = rows(client, ends);
+    let inserts = |until: &str| {
+        format!(
+            "SELECT count(*) FROM pg_logical_slot_get_binary_changes('s', '{until}', NULL,
+             'proto_version', '1', 'publication_names', 'p,q') WHERE get_byte(data, 0) = ascii('I')"
+        )
+    };
+    assert_eq!(rows(client, &inserts(&ends[0])), ["1"]);
+    assert_eq!(sqlstate(client, &inserts(&ends[2])), "0A000");
+    rows(client, &format!("SELECT pg_replication_slot_advance('s', '{}')", ends[1]));
+    assert_eq!(rows(client, &inserts(&ends[2])), ["1"]);
 }
