@@ -132,6 +132,7 @@ impl Session {
             }
             ("current_database", []) => self.catalog.last_seen().database_name().into(),
             ("pg_notify", [channel, payload]) => {
+                self.refuse_on_standby("NOTIFY")?;
                 self.notifications.notify(
                     channel.as_str().unwrap_or_default(),
                     payload.as_str().unwrap_or_default(),

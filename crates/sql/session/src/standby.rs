@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use tidepool_base::Incarnation;
 use tidepool_catalog::{Errand, standby_mark};
 use tidepool_txn::EngineError;
-use tidepool_types::Result;
+use tidepool_types::{Result, bail};
 
 use crate::shared::despite_recovery;
 use crate::{NodeSessions, Session};
@@ -27,6 +27,13 @@ impl NodeSessions {
 }
 
 impl Session {
+    pub(crate) fn refuse_on_standby(&self, command: &str) -> Result<()> {
+        if self.settings.is_standby {
+            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} during recovery");
+        }
+        Ok(())
+    }
+
     pub(crate) async fn learn_whether_standby(&mut self) -> Result<()> {
         let node = self.thread.node.clone();
         loop {

@@ -152,13 +152,6 @@ impl Session {
         }
         Ok(())
     }
-
-    fn refuse_on_standby(&self, command: &str) -> Result<()> {
-        if self.settings.is_standby {
-            bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute {command} during recovery");
-        }
-        Ok(())
-    }
 }
 
 pub(crate) fn prepared_view(engine: Rc<dyn Engine>) -> VirtualSource {

@@ -65,6 +65,7 @@ impl Session {
             }
             (_, NodeEnum::VariableShowStmt(show)) => return self.show(&show.name, sink).await,
             (_, NodeEnum::NotifyStmt(notify)) => {
+                self.refuse_on_standby("NOTIFY")?;
                 self.begin(None).await?;
                 return self
                     .notifications
@@ -124,6 +125,8 @@ impl Session {
                 self.discard(discard.target(), caller, &verified).await
             }
             NodeEnum::ListenStmt(listen) => {
+                // It would hear nothing of the first site's.
+                self.refuse_on_standby("LISTEN")?;
                 self.notifications.request(notify::Action::Listen(listen.conditionname.clone()))?;
                 Ok(Outcome::done("LISTEN"))
             }
@@ -156,6 +159,11 @@ impl Session {
         node: &NodeEnum,
         caller: Caller,
     ) -> Result<Outcome> {
+        const ROW_EXCLUSIVE: i32 = 3;
+        if matches!(node, NodeEnum::LockStmt(it) if it.mode > ROW_EXCLUSIVE) {
+            // It would not keep the first site's writes out.
+            self.refuse_on_standby("LOCK TABLE")?;
+        }
         match node {
             // It comes before the snapshot, so that what it waits for is seen.
             NodeEnum::LockStmt(_) | NodeEnum::ConstraintsSetStmt(_) => self.begin(None).await?,

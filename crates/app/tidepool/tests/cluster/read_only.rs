@@ -61,6 +61,27 @@ fn a_write_is_refused_whatever_starts_it() {
 }
 
 #[test]
+fn a_standby_refuses_what_could_not_work_beside_the_first_sites_commits() {
+    let (first, second) = (start("--nodes 1"), start("--nodes 1"));
+    rows(&mut first.connect(0), SCHEMA);
+    let archive = first.scratch().join("archive");
+    let _tools = (followed(&first, &archive), standing_by(&second, &archive));
+    for sql in [
+        "LISTEN payments",
+        "NOTIFY payments",
+        "SELECT pg_notify('payments', '')",
+        "SELECT pg_logical_emit_message(false, 'payments', '')",
+        "LOCK entries IN SHARE UPDATE EXCLUSIVE MODE",
+        "LOCK entries IN SHARE MODE",
+        "LOCK entries",
+    ] {
+        rows(&mut first.connect(0), &format!("BEGIN READ ONLY; {sql}; COMMIT"));
+        assert_eq!(sqlstate(&mut second.connect(0), &format!("BEGIN; {sql}")), "25006", "{sql}");
+    }
+    rows(&mut second.connect(0), "BEGIN; UNLISTEN *; LOCK entries IN ROW EXCLUSIVE MODE; COMMIT");
+}
+
+#[test]
 fn an_expression_of_a_stable_function_locks_no_rows() {
     let cluster = start("--nodes 1");
     let client = &mut cluster.connect(0);

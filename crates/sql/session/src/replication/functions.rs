@@ -131,6 +131,7 @@ impl Session {
         prefix: &str,
         content: &[u8],
     ) -> Result<Lsn> {
+        self.refuse_on_standby("pg_logical_emit_message()")?;
         if prefix.len() + content.len() > Row::MAX_BYTES {
             bail!(
                 PROGRAM_LIMIT_EXCEEDED,
