@@ -7,6 +7,7 @@
 mod capture;
 mod decode;
 mod event;
+mod fork;
 mod reader;
 mod record;
 mod segments;

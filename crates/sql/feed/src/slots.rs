@@ -301,7 +301,7 @@ impl HeldSlot {
 }
 
 /// For a commit that neither moves a slot nor makes one that lasts.
-fn of_bookkeeping(error: SqlError) -> SqlError {
+pub(crate) fn of_bookkeeping(error: SqlError) -> SqlError {
     error.engine.map_or(error, |cause| cause.beside_client().into())
 }
 

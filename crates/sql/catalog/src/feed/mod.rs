@@ -33,6 +33,8 @@ pub enum FeedKey {
     Note,
     /// See [`begin_recording`].
     Recording,
+    /// Where the stream ended when a loss was accepted.
+    Forks,
 }
 
 impl FeedKey {

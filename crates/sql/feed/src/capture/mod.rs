@@ -14,6 +14,7 @@ use tidepool_types::Result;
 
 use self::output::Output;
 use self::unrecorded::Tables;
+use crate::fork::note_leap;
 use crate::segments::{put, read_all};
 
 /// A step that has this much to store does so before it goes on.
@@ -96,6 +97,7 @@ impl Capture {
                 Parcel { state: FeedState { through, revision, ..state }, changes: Vec::new() };
             return first.commit(engine).await.map(|_| None);
         };
+        note_leap(engine).await?;
         let tables =
             Tables::new(ReplayedCatalogs::load(&errand, through).await?, state.scopes.clone());
         let segments = read_all(&errand, FeedKey::Segment, snapshot).await?;

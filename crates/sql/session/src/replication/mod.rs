@@ -109,6 +109,7 @@ impl Session {
                 self.sync().await?;
                 let slot = self.acquire_slot(&name, false).await?;
                 let reader = self.open_reader(&slot, position, &options, |_| ()).await?;
+                slot.check_start(position).await?;
                 return Ok(ReplicationOutcome::Streaming(Box::new((
                     Stream::new(self, slot, &reader),
                     reader,

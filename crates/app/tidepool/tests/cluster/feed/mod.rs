@@ -4,6 +4,7 @@ mod bounds;
 mod clients;
 mod decoding;
 mod faults;
+mod forks;
 mod generated;
 mod losses;
 mod messages;
@@ -27,10 +28,13 @@ impl Consumer {
     }
 
     /// Fails with the SQLSTATE.
-    fn start(mut self, slot: &str) -> Result<Consumer, String> {
-        self.0
-            .query(&format!("START_REPLICATION SLOT {slot} LOGICAL 0/0 (\"include-xids\" '0')"))
-            .send();
+    fn start(self, slot: &str) -> Result<Consumer, String> {
+        self.start_at(slot, "0/0")
+    }
+
+    fn start_at(mut self, slot: &str, position: &str) -> Result<Consumer, String> {
+        let options = "(\"include-xids\" '0')";
+        self.0.query(&format!("START_REPLICATION SLOT {slot} LOGICAL {position} {options}")).send();
         match self.0.receive().expect("an answer") {
             (b'W', _) => Ok(self),
             other => Err(tidepool_testbed::describe(&other).unwrap_or_default()),

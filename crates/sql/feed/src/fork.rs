@@ -1,0 +1,82 @@
+//! Noticing a consumer that has changes which the cluster has lost.
+//!
+//! After `accept-loss` the stream may have gone back, and new commits then take positions that a consumer has passed.
+//! So where the stream ended is noted before it grows, for each slot, until that is next streamed from no later position.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use tidepool_base::Epoch;
+use tidepool_catalog::{Errand, FeedKey, FeedRow, FeedState};
+use tidepool_txn::Engine;
+use tidepool_types::{Result, sql_error};
+
+use crate::segments::{put, read_all};
+use crate::slots::of_bookkeeping;
+use crate::{HeldSlot, Lsn, Slot};
+
+/// Half of what `accept-loss` makes the epochs leap, since it may count from one that the feed has passed.
+const LEAST_LEAP: u32 = 2048;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Forks {
+    /// When the last leap was noted.
+    noted: Epoch,
+    /// By a slot's id: the furthest that its consumer can have come, unless it has lost changes.
+    ends: BTreeMap<u64, Lsn>,
+}
+
+impl FeedRow for Forks {}
+
+/// Notes a leap, if there has been one, before `change` sees the forks.
+async fn amend(
+    engine: &Rc<dyn Engine>,
+    change: impl FnOnce(&mut Forks) -> Result<()>,
+) -> Result<()> {
+    let (errand, key) = (Errand::begin(engine)?, FeedKey::Forks.of(&[]));
+    let row = errand.lock(key.clone()).await?;
+    let old = row.map_or(Ok(Forks::default()), |row| Forks::from_row(&row))?;
+    let (snapshot, mut forks) = (errand.snapshot().await?, old.clone());
+    let state = FeedState::decode(errand.read(FeedState::key(), Some(snapshot)).await?)?;
+    let known = state.through.map(|through| through.epoch().max(old.noted));
+    if known.is_some_and(|known| snapshot.epoch().0 >= known.0 + LEAST_LEAP) {
+        let slots: Vec<Slot> = read_all(&errand, FeedKey::Slot, snapshot).await?;
+        let end_of = |slot: &Slot| {
+            let earlier = old.ends.get(&slot.id).filter(|&&end| slot.confirmed <= end);
+            (slot.id, earlier.copied().unwrap_or(Lsn::at(state.length)))
+        };
+        forks = Forks { noted: snapshot.epoch(), ends: slots.iter().map(end_of).collect() };
+    }
+    change(&mut forks)?;
+    if forks != old {
+        errand.commit_history(vec![put(key, &forks)]).await?;
+    }
+    Ok(())
+}
+
+/// The capture calls it before it adds to the stream.
+pub(crate) async fn note_leap(engine: &Rc<dyn Engine>) -> Result<()> {
+    amend(engine, |_| Ok(())).await
+}
+
+impl HeldSlot {
+    /// Fails if the position from which a consumer wants to stream is of a part of the stream that was lost.
+    pub async fn check_start(&self, start: Lsn) -> Result<()> {
+        let (slot, name) = (self.read().await?, self.name());
+        let check = |forks: &mut Forks| {
+            match forks.ends.remove(&slot.id) {
+            Some(end) if slot.confirmed <= end && end < start => Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the consumer of replication slot \"{name}\" has changes that the cluster has lost"
+            )
+            .with_detail(format!(
+                "It asks to start at {start}, but the stream ended at {end} when a loss was accepted."
+            ))
+            .with_hint("Drop the slot, and copy the tables again with a new one.")),
+            _ => Ok(()),
+        }
+        };
+        amend(&self.engine, check).await.map_err(of_bookkeeping)
+    }
+}
