@@ -60,6 +60,10 @@ pub struct NewSlot {
     pub limit_bytes: u64,
 }
 
+impl NewSlot {
+    pub const UNLIMITED: u64 = i64::MAX as u64;
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slot {
     pub definition: NewSlot,

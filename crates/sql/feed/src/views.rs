@@ -9,7 +9,7 @@ use tidepool_txn::Engine;
 use tidepool_types::{Interval, Network, Result, Type, Value};
 
 use crate::segments::read_all;
-use crate::{Lsn, Progress, Slot};
+use crate::{Lsn, NewSlot, Progress, Slot};
 
 const SLOTS: &str = "slot_name:name plugin:name slot_type:text datoid:oid database:name temporary:bool active:bool \
     active_pid:int4 xmin:xid catalog_xmin:xid restart_lsn:pg_lsn confirmed_flush_lsn:pg_lsn wal_status:text \
@@ -116,7 +116,7 @@ fn slot_row(viewer: &Viewer, slot: &Slot, state: &FeedState) -> Option<Vec<Value
         loss.is_none().then_some(slot.confirmed).into(),
         slot.is_ready.then_some(slot.confirmed).into(),
         status.into(),
-        loss.is_none().then_some(room).into(),
+        (loss.is_none() && definition.limit_bytes != NewSlot::UNLIMITED).then_some(room).into(),
         false.into(),
         loss.into(),
     ])

@@ -150,7 +150,8 @@ impl Session {
     }
 
     fn slot_limit_bytes(&self) -> u64 {
-        kilobytes(self.settings.get("max_slot_wal_keep_size")).expect("it has been checked") << 10
+        let limit = kilobytes(self.settings.get("max_slot_wal_keep_size"));
+        limit.map_or(NewSlot::UNLIMITED, |kilobytes| kilobytes << 10)
     }
 
     /// Returns where it starts, and the name of the snapshot if that is exported.

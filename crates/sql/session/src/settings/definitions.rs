@@ -23,6 +23,8 @@ enum Kind {
     /// Or -1, for never.
     Threshold,
     Kilobytes,
+    /// Or -1, for none.
+    SizeLimit,
     Zone,
     AuditClasses,
     Encoding,
@@ -88,7 +90,7 @@ static ALL: &[Definition] = &[
     setting("lock_timeout", "0", Milliseconds),
     setting("log_min_duration_statement", "-1", Threshold),
     setting("log_statement", "none", Choice(&["none", "ddl", "mod", "all"])),
-    setting("max_slot_wal_keep_size", "512GB", Kilobytes),
+    setting("max_slot_wal_keep_size", "512GB", SizeLimit),
     setting("pgaudit.log", "none", AuditClasses),
     setting("pgaudit.log_catalog", "on", Switch),
     setting("pgaudit.log_client", "off", Switch),
@@ -313,7 +315,7 @@ impl Definition {
         match self.kind {
             Switch => "bool",
             Choice(_) => "enum",
-            Integer(..) | Milliseconds | Threshold | Kilobytes => "integer",
+            Integer(..) | Milliseconds | Threshold | Kilobytes | SizeLimit => "integer",
             Real => "real",
             Text | Names | Zone | AuditClasses | Encoding | Only(_) | Constant => "string",
         }
@@ -324,7 +326,8 @@ impl Definition {
         match self.kind {
             Threshold if value == "-1" => (value.to_owned(), Some("ms")),
             Milliseconds | Threshold => (milliseconds(value).unwrap_or(0).to_string(), Some("ms")),
-            Kilobytes => (kilobytes(value).unwrap_or(0).to_string(), Some("kB")),
+            SizeLimit if value == "-1" => (value.to_owned(), Some("kB")),
+            Kilobytes | SizeLimit => (kilobytes(value).unwrap_or(0).to_string(), Some("kB")),
             _ => (value.to_owned(), None),
         }
     }
@@ -376,11 +379,11 @@ impl Definition {
                 .ok()
                 .filter(|it| it.is_finite())
                 .map(|number| number.to_string()),
-            Threshold if value.trim() == "-1" => Some("-1".to_owned()),
+            Threshold | SizeLimit if value.trim() == "-1" => Some("-1".to_owned()),
             Milliseconds | Threshold => {
                 milliseconds(value).map(|amount| with_unit(amount, TIME_UNITS))
             }
-            Kilobytes => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
+            Kilobytes | SizeLimit => kilobytes(value).map(|amount| with_unit(amount, MEMORY_UNITS)),
             AuditClasses => crate::audit::Classes::parse(value).map(|_| value.to_owned()),
             Zone => Some(TimeZone::parse(value)?.name().to_owned()),
             Encoding => tidepool_types::Encoding::named(value)?.map(|it| it.name().to_owned()),

@@ -167,3 +167,17 @@ fn arguments_go_by_their_names() {
     let read = "SELECT data FROM pg_logical_slot_get_changes(upto_nchanges => 9, upto_lsn => NULL, slot_name => 'one')";
     assert_eq!(rows(client, read), ["message: transactional: 0 prefix: p, sz: 5 content:hello"]);
 }
+
+#[test]
+fn a_slot_can_be_without_a_limit() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    let setting = "SELECT setting, unit FROM pg_settings WHERE name = 'max_slot_wal_keep_size'";
+    assert_eq!(rows(client, &format!("SET max_slot_wal_keep_size = -1; {setting}")), ["-1|kB"]);
+    rows(client, "SELECT pg_create_logical_replication_slot('one', 'test_decoding')");
+    rows(client, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)");
+    rows(client, "SELECT pg_current_wal_lsn()");
+    let status = "SELECT wal_status, safe_wal_size IS NULL FROM pg_replication_slots";
+    assert_eq!(rows(client, status), ["reserved|t"]);
+    assert_eq!(rows(client, CHANGES).len(), 1);
+}
