@@ -27,7 +27,7 @@
 - The test `unfinished_work` failed in one of six runs on a very busy machine. Its message was not kept.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. [Two causes](shelved-logs.md) are fixed, and a restart of all nodes is a known issue.
 - Rows of `01ec486` are still computed again on a guess from a function's words.
-- `tidepool check` gave no answer for 120 s beside prepared DDL, twice. Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
+- Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - The simulator does not exercise `txn/src/transaction/waits.rs`.
 - A node whose clock is far ahead passes on no right time, so a row that changes hands through it may lose its order of times.
 - A writer was seen to pass a waiting `LOCK ... IN EXCLUSIVE MODE`. Whether that can starve it is not known.

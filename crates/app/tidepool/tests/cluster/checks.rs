@@ -72,6 +72,30 @@ fn neither_a_node_that_fails_nor_a_table_that_is_dropped_is_a_finding() {
 }
 
 #[test]
+fn the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "CREATE TABLE altered (n int); CREATE TABLE locked (n int); CREATE TABLE other (n int)",
+    );
+    rows(
+        client,
+        "BEGIN; ALTER TABLE altered ADD memo text; LOCK locked; PREPARE TRANSACTION 'migration'",
+    );
+    let mut check = cluster.tidepool(&["check"]).stdout(Stdio::piped()).spawn().unwrap();
+    eventually("the check ends", || check.try_wait().unwrap().is_some());
+    let report = check.wait_with_output().unwrap();
+    let findings = String::from_utf8_lossy(&report.stdout);
+    let why = "could not be checked: a prepared transaction holds it (the oldest: 'migration')";
+    let is_named =
+        ["altered", "locked", "other"].map(|it| findings.contains(&format!("{it} {why}")));
+    assert_eq!((is_named, report.status.code()), ([true, true, false], Some(1)), "{findings}");
+    rows(client, "COMMIT PREPARED 'migration'");
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
 fn an_index_is_checked_with_its_owners_search_path() {
     let cluster = start("--nodes 1");
     rows(

@@ -10,6 +10,7 @@
 
 mod copies;
 mod examine;
+mod prepared;
 mod walk;
 
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tidepool_catalog::ObjectId;
 use tidepool_server::{ClusterOptions, Operator, ServerError, progress_bar};
 
 use crate::copies::Stores;
+use crate::prepared::Patience;
 
 /// Each has links of its own to the stores, and decodes on a thread of its own.
 const READERS: usize = 12;
@@ -63,11 +65,13 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
         }
     };
     let tables = async {
+        let mut patience = Patience::default();
         for database in
             insist(async || operator.query(DATABASES.into()).await).await?.chunks_exact(2)
         {
             let id = parse_id(&database[0])?;
-            check_tables(&operator, id, &database[1], &mut of_tables, &progress).await?;
+            check_tables(&operator, id, &database[1], &mut of_tables, &mut patience, &progress)
+                .await?;
         }
         Ok::<(), ServerError>(())
     };
@@ -108,6 +112,7 @@ async fn check_tables(
     database: ObjectId,
     database_name: &str,
     findings: &mut Findings,
+    patience: &mut Patience,
     progress: &ProgressBar,
 ) -> Result<(), ServerError> {
     // It may have been dropped since it was listed.
@@ -135,8 +140,12 @@ async fn check_tables(
             }
             faults => faults,
         });
-        let faults = (comparing.await)
-            .unwrap_or_else(|error| vec![format!("{name} could not be checked: {error}")]);
+        let faults = tokio::select! {
+            faults = comparing => faults.map_err(|error| error.to_string()),
+            why = patience.run_out_on(operator, id) => Err(why),
+        };
+        let faults =
+            faults.unwrap_or_else(|why| vec![format!("{name} could not be checked: {why}")]);
         findings.problems.extend(faults.into_iter().map(|fault| format!("{place}{fault}")));
         findings.tables += 1;
     }

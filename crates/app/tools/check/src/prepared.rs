@@ -1,0 +1,37 @@
+//! How long a check waits for tables that prepared transactions hold. Their manager may be kept away until it has ended.
+
+use std::time::Duration;
+
+use tidepool_catalog::ObjectId;
+use tidepool_server::Operator;
+
+const POLL: Duration = Duration::from_secs(1);
+/// For all tables together.
+const MOST_POLLS: u32 = 20;
+
+#[derive(Default)]
+pub(crate) struct Patience {
+    polls: u32,
+}
+
+impl Patience {
+    /// Returns only if the table's check waits for a prepared transaction, and says so. Any other holder ends by itself.
+    pub async fn run_out_on(&mut self, operator: &Operator, table: ObjectId) -> String {
+        // The brackets keep it from finding itself.
+        let suspects = format!(
+            "SELECT quote_literal(gid) FROM pg_prepared_xacts WHERE EXISTS (SELECT FROM tidepool_activity
+                WHERE query ~ 'check_[t]able[(]{}:' AND 0 = ANY (pg_blocking_pids(pid)))
+             ORDER BY prepared LIMIT 3",
+            table.0
+        );
+        loop {
+            tokio::time::sleep(POLL).await;
+            let names = operator.query(suspects.clone()).await.unwrap_or_default();
+            self.polls += u32::from(!names.is_empty());
+            if !names.is_empty() && self.polls >= MOST_POLLS {
+                let names = names.join(", ");
+                return format!("a prepared transaction holds it (the oldest: {names})");
+            }
+        }
+    }
+}
