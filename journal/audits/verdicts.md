@@ -109,13 +109,15 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | A short restart under load breaks the archive | fixed | `gaps::neither_commits_nor_the_archive_give_way_when_the_logs_fill_while_the_backup_is_away`, and the review's script |
 | Campaigns broke the archive into folders | fixed, for two causes | That test, and `gaps::all_nodes_can_be_evicted_at_once_and_join_again`. The campaigns were not run again |
 | The newest restore lacked an incomplete folder's commits | open, as W3 | After a gap nothing is restorable until the new base is complete. `restore` and `promote` name the folder. That campaign was not traced |
-| W3: a full stop leaves a gap | open | `copies/full_stop_leaves_a_time_that_cannot_be_restored.py`. A fix was designed and not built: journal/shelved-logs.md |
+| W3: a full stop leaves a gap | open | `copies/full_stop_leaves_a_time_that_cannot_be_restored.py`. The fix that was designed changes how a cluster starts, and lets a copy of the disks in: journal/shelved-logs.md |
 | A clone at the original's addresses | open | `copies/clone_at_the_same_addresses_takes_the_place.py`. It can't be told from a documented move: journal/shelved-logs.md |
+| Such a clone hides what the original has archived | not shown | It was refused the place after the original's backup had been stopped or killed, and with another key. Each restore had the original's rows |
+| An outage of 40 s starts a new folder | fixed | `gaps::the_archive_outlasts_an_outage_that_is_longer_than_a_hold` |
 | A failover slot is gone after a promotion (K5) | open | `copies/failover_slot_is_gone_after_a_promotion.py`. No fix was tried: the archive would have to carry the stream |
 | K5: full stores end all slots | no bug | It is the stated limit, and consumers get 55000. `full_disks` passes |
-| A note that is only owed keeps a backup from its place | not shown | `backup_refuses_its_own_place.py` passes. The window is still in the code |
-| K6: older readings are not read back | not tried | `archive_losses` passes, for the newest |
-| K15: a partition without a replica identity | open | The two `answers/*replica_identity.py`. No fix was tried |
+| A note that is only owed keeps a backup from its place | not shown | The review's script for it passed. The window is still in the code. Closing it would mean not storing confirmed commits while a cluster takes no note |
+| K6: older readings are not read back | no bug | The manual says so. With a flipped bit in an older reading, `restore --at` named the file and refused, and the latest restore was right |
+| K15: a partition without a replica identity | fixed | `feed::losses::partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty` |
 | K39: prepared DDL holds up other DDL | fixed | `shortages::prepared_definitions_count_towards_the_bound_and_hold_up_no_others` |
 | K40: a paused backup never archives again | not shown | Its test and the others that pause a backup passed, in one run on a very busy machine |
 | W10: changes of a dropped table, and rows inserted and deleted | no bug any more | Both are sent since events are recorded. Tried with a dropped table and a dropped partition |
@@ -128,10 +130,21 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | The upgrade's session keeps `transaction_timeout` | no bug any more | It clears it (read, not run) |
 | A pause of all nodes starts a new folder | fixed | `gaps::all_nodes_can_be_evicted_at_once_and_join_again` |
 | Feed: an outbox's key is used again, or has EXCLUDE; a key changes beside an insert; a write before REPLICA IDENTITY NOTHING or RENAME; writes around DETACH, ATTACH, TRUNCATE and a rewrite | not shown | Ten such transactions gave the right events. No subscriber applied them |
-| `max_slot_wal_keep_size = -1` | open | `copies/slot_cannot_be_unlimited.py` |
-| Object ids of a prepared record after a wrap; a delegate's late note on a standby; a restore that pledges twice; the cluster's first id; LOCK and NOTIFY on a standby; `--keep` and broken readings or a slow standby; a diverged copy with another key | not tried | |
-| Feed: two publications of a root and its partition; a slow replay of a wide hot row; bulk writes behind a stalled capture; slots after `accept-loss`; advancing past an undecodable commit | not tried | |
-| The feed's leads on inlining, function calls and generated partitions | not tried | |
+| `max_slot_wal_keep_size = -1` | fixed | `feed::slots::a_slot_can_be_without_a_limit` |
+| LISTEN, NOTIFY and LOCK on a standby | fixed | `read_only::a_standby_refuses_what_could_not_work_beside_the_first_sites_commits` |
+| `check` waits for ever beside prepared DDL | fixed | `checks::the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked` |
+| A delegate's late note stops a standby | not shown | 126 loads with workers were terminated beside a paused node, and their tables dropped. The standby followed, through two runs of its collector |
+| A restore pledges twice | not shown | 40 prepared transactions had 115 MB of rows, and a deferred debit each. After a restore the rest of the balance could be spent, and all committed |
+| The cluster's first id | not shown | The first eight ids of three new clusters, drawn at once, had the same status after a restore |
+| `--keep` with a slow standby | no bug | With `--keep 1`, a standby that was paused for 20 s crossed to the next reading by itself, twice |
+| `--keep` counts a broken reading | not shown | With a file of one reading deleted, and two restarts, the earlier sound one stayed and each restore was right. A broken one does count after a restart, but the newest is checked before any is deleted (read) |
+| A second `backup --follow` | no bug | Two that start at once write a folder each. Otherwise one of the two exits, and names the rival. After 12 rounds under load, restores and promotions had every commit |
+| Object ids of a prepared record after a wrap | not tried | It takes four billion ids |
+| Slots after `accept-loss` | fixed | `feed::forks::only_a_consumer_that_has_lost_commits_is_refused`. Its journal entry names two cases that it does not cover |
+| Advancing past an undecodable commit | fixed | `feed::decoding::a_commit_that_cannot_be_decoded_keeps_back_neither_of_its_neighbours` |
+| Two publications, of a root and its partition | no bug | The subscriber copies the partition twice, and stops at a duplicate key. It does the same with PostgreSQL 15 as the publisher |
+| Feed: a slow replay of a wide hot row; bulk writes behind a stalled capture | not tried | A followed row of over 4 kB is no longer incremented. No way was found to stall only the capture |
+| The feed's leads on inlining, function calls and generated partitions | one is open | `ON CONFLICT ... WHERE f(a)` still gets 42P10: `statements/valid_statement_gets_another_error.py`. `GROUP BY f(a)` gives 42803 now. Whether a function in FROM is called for no rows depends on the plan. A partition's own generation expression gets 42804. A function that calls itself was not tried |
 | Unfinished work through two copies | added; it failed in one of six runs, not traced | `unfinished_work`: 8 kinds, 3 fates, 4 chains, rows and locks. It checks the collector's list, and does not wait for the collector |
 
 ## Moving

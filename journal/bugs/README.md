@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 841: 812 fixed, 9 refused, 7 left, 13 no bug.
+Of 847: 818 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -116,6 +116,7 @@ Of 841: 812 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
 | stop | [A large transaction at either end of a gap ended the standby](large-transaction-stopped-a-crossing.md) | fixed |
 | stop | [A store that came back cost its cluster the place of its backups](lineage-was-replaced.md) | fixed |
+| stop | [An outage of over 30 s started a new folder](long-outage-broke-the-archive.md) | fixed |
 | stop | [A cluster whose stores had moved was refused its place](moved-stores-lose-their-place.md) | fixed |
 | stop | [A new folder ended the standby for good](new-folder-ended-the-standby.md) | fixed |
 | stop | [An old folder with a retired key stopped a takeover](old-folder-stops-a-takeover.md) | fixed |
@@ -141,6 +142,7 @@ Of 841: 812 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A second `promote` ended every session](second-promote-ends-every-session.md) | fixed |
 | promise | [A sound backup of the last release was refused as incomplete](sound-backup-of-the-last-release-is-refused.md) | fixed |
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
+| promise | [A standby took LISTEN, NOTIFY and any LOCK](standby-took-listen-and-lock.md) | fixed |
 | promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
 | promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
 
@@ -275,10 +277,13 @@ Of 841: 812 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [After `accept-loss`, a subscriber silently skipped new commits](consumer-skipped-commits-after-an-accepted-loss.md) | fixed |
 | loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
 | stop | [A deep row filter aborted each node that decoded it](row-filter-aborted-its-node.md) | fixed |
 | stop | [`statement_timeout` ended a replication stream](statement-timeout-ended-the-feed.md) | fixed |
+| stop | [A commit that could not be decoded kept back its neighbours](undecodable-commit-kept-back-its-neighbours.md) | fixed |
 | promise | [A consumer that had caught up was told of damage](caught-up-consumer-got-xx001.md) | fixed |
+| promise | [`max_slot_wal_keep_size` refused -1](slot-could-not-be-unlimited.md) | fixed |
 
 ## hangs
 
@@ -555,6 +560,7 @@ Of 841: 812 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | loss | [One foreign store in the list led the tools to its cluster](foreign-store-leads-tools-astray.md) | fixed |
 | loss | [A node of a copy joined the original](node-of-a-copy-joins-the-original.md) | fixed |
+| stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
 
 ## plans
