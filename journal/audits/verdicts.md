@@ -182,6 +182,9 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Known: new partitions in a circle | fixed | `the_rows_of_new_partitions_may_refer_to_each_other` |
 | Known: `--accept-loss` forces row security again | open, no fix possible on PostgreSQL's side | `accept_loss_undoes_a_migration.py`. An event trigger could notice NO FORCE. But the manual has FORCE added on tidepool only, so a migration that lifts it for a while sends PostgreSQL the same statements (the case `forced_again`), and would then show the owner hidden rows. To leave FORCE on needs `run_as_owner`, which runs owners' code as a superuser, or BYPASSRLS in every database |
 | Known: a second VACUUM FULL | fixed | `a_table_that_was_rewritten_twice_is_judged_by_its_rows` |
+| A table that is replaced during a plain import is copied as empty | fixed | `a_table_or_column_that_is_replaced_after_the_snapshot_stops_the_import` |
+| A replica's unlogged tables are copied as empty | fixed | `an_unlogged_table_of_a_replica_does_not_pass_for_an_empty_one` |
+| Generated values change beside a check or an index with a function | fixed in part | `generated_values_are_compared_beside_a_check_that_calls_a_function` and its neighbour. Open: `import_recomputes_values_beside_an_index.py` |
 | A rehearsal never ends beside a new partition | fixed | `a_rehearsal_does_not_wait_for_a_partition_that_no_one_takes_in` |
 | Known: a materialized view fails the import at its end | open | `materialized_view_fails_the_import_at_its_end.py`. No fix was built: a rehearsal on empty tables would catch only that script's case |
 | Known: a way back stops at a TRUNCATE or a dropped column | open | `way_back_stops_at_a_truncate_or_a_dropped_column.py`. No fix was built: PostgreSQL's worker refuses both, and truncates no parent that it does not subscribe to. Publishing by roots would change every way back. `status` now names a stop |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 847: 818 fixed, 9 refused, 7 left, 13 no bug.
+Of 850: 821 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -416,6 +416,8 @@ Of 847: 818 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
 | loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |
 | loss | [An import dropped large objects, and whatever else a dump leaves out](import-drops-large-objects.md) | fixed |
+| loss | [An import copied a table that was replaced meanwhile as empty](import-empties-a-replaced-table.md) | fixed |
+| loss | [An import from a replica copied unlogged tables as empty](import-from-a-replica-empties-unlogged-tables.md) | fixed |
 | loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
@@ -470,6 +472,7 @@ Of 847: 818 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [An import forgot the settings of the source's server](import-forgets-the-servers-settings.md) | fixed |
 | wrong | [An import kept the old rows of a table that was replaced or rewritten](import-misses-a-replaced-table.md) | fixed |
 | wrong | [An import that had lost its lock could write beside its successor](import-outlives-its-lock.md) | fixed |
+| wrong | [An import changed generated values beside a check, and called the table equal](import-recomputes-values-beside-a-check.md) | fixed |
 | wrong | [An import changed the order of text without consent](import-reorders-text.md) | fixed |
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
 | wrong | [An increment through a partitioned table needed no replica identity](increment-skips-the-replica-identity.md) | fixed |

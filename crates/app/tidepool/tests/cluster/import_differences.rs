@@ -5,7 +5,7 @@ use std::process::Command;
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Background, Postgres, eventually, fail, rows, sqlstate, succeed};
 
-use crate::importing::Move;
+use crate::importing::{Move, SPARSE};
 
 pub const CUT_OVER: &[&str] = &["--follow", "--cut-over"];
 const FOLLOW_DRY: &[&str] = &["--follow", "--dry-run"];
@@ -339,6 +339,44 @@ fn a_generated_value_that_would_change_stops_the_import() {
         );
         assert_names(&fail(&mut it.import(flags)), &["public.payments differs"]);
     }
+}
+
+/// A query would run `bait` as its reader, since it has no arguments.
+fn with_code_beside_a_generated_column(code: &str) -> Move {
+    let it = Move::new(&format!(
+        "ALTER DATABASE postgres SET constraint_exclusion = on;
+         CREATE FUNCTION bait() RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 1;
+         CREATE TABLE payments (id int PRIMARY KEY, fee int GENERATED ALWAYS AS (fee(id)) STORED, {SPARSE});
+         INSERT INTO payments SELECT generate_series(1, 2100); {code}"
+    ));
+    it.source(
+        "CREATE OR REPLACE FUNCTION bait() RETURNS int IMMUTABLE RETURN 1 / (version() ~ 'tidepool')::int;
+         GRANT ALL ON FUNCTION fee TO PUBLIC",
+    );
+    it
+}
+
+const NEW_FEE: &str = "CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 2";
+
+#[test]
+fn generated_values_are_compared_beside_a_check_that_calls_a_function() {
+    let check = "ALTER TABLE payments ADD CHECK (id >= bait())";
+    with_code_beside_a_generated_column(check).warnings(CUT_OVER);
+    for flags in [&[], CUT_OVER] {
+        let it = with_code_beside_a_generated_column(check);
+        it.source(NEW_FEE);
+        assert_names(&fail(&mut it.import(flags)), &["public.payments differs"]);
+    }
+}
+
+#[test]
+fn generated_values_that_cannot_be_compared_need_consent_if_their_function_is_newer() {
+    let it = with_code_beside_a_generated_column("CREATE INDEX ON payments ((id + bait()))");
+    assert_names(&it.warnings(&["--dry-run"]), &["values of public.payments are computed anew"]);
+    it.source(NEW_FEE);
+    assert_names(&fail(&mut it.import(&[])), &["public.fee(integer) has been replaced"]);
+    let report = succeed(&mut it.import(&["--skip-unsupported"]));
+    assert_names(&report, &["public.payments (but for its generated columns)"]);
 }
 
 #[test]

@@ -402,6 +402,38 @@ fn the_field_of_an_extract_is_not_run() {
 }
 
 #[test]
+fn a_table_or_column_that_is_replaced_after_the_snapshot_stops_the_import() {
+    let fresh = "CREATE TABLE fresh AS TABLE rates";
+    for job in [
+        format!("{fresh}; DROP TABLE rates; ALTER TABLE fresh RENAME TO rates"),
+        format!("{fresh}; ALTER TABLE rates RENAME TO stale; ALTER TABLE fresh RENAME TO rates"),
+        "ALTER TABLE rates ADD fresh int; UPDATE rates SET fresh = rate;
+         ALTER TABLE rates DROP rate; ALTER TABLE rates RENAME fresh TO rate"
+            .into(),
+    ] {
+        let it = Move::new("CREATE TABLE rates AS SELECT 1 AS id, 5 AS rate");
+        let refusal = it.refusal_after(&job, &[]);
+        assert!(refusal.contains("public.rates") && refusal.contains("drop what was"), "{refusal}");
+    }
+}
+
+#[test]
+fn an_unlogged_table_of_a_replica_does_not_pass_for_an_empty_one() {
+    let it = Move::new(
+        "CREATE TABLE accounts AS SELECT 1 AS id;
+         CREATE UNLOGGED TABLE holds (id serial); INSERT INTO holds DEFAULT VALUES",
+    );
+    let data = it.source("SHOW data_directory").concat();
+    it.source(&format!("CHECKPOINT; COPY (SELECT WHERE false) TO '{data}/standby.signal'"));
+    it.postgres.restart();
+    let refusal = fail(&mut it.import(&[]));
+    assert!(refusal.contains("public.holds: it is unlogged"), "{refusal}");
+    let report = succeed(&mut it.import(&["--skip-unsupported"]));
+    assert!(report.contains("left out: public.holds."), "{report}");
+    assert_eq!(it.target("TABLE accounts"), ["1"]);
+}
+
+#[test]
 fn a_function_that_is_replaced_during_the_dump_stops_the_import() {
     let it = Move::new("CREATE FUNCTION fee() RETURNS int RETURN 1");
     let refusal = it.refusal_after("CREATE OR REPLACE FUNCTION fee() RETURNS int RETURN 2", &[]);

@@ -29,6 +29,9 @@ pub(crate) const SETTINGS: &str = "SET search_path = ''; SET lock_timeout = 0; \
 /// SHOW fails on a release that lacks the setting, which SET would take for an application's own.
 const CONFINEMENT: &str = "SHOW tidepool.confine_code; SET tidepool.confine_code = on";
 
+/// With that, the planner would run a role's function in a check, and as the reader.
+const CHECKS_ARE_NOT_PLANNED: &str = "SET constraint_exclusion = off";
+
 #[derive(Clone)]
 pub(crate) struct Address {
     side: &'static str,
@@ -41,7 +44,8 @@ pub(crate) struct Address {
 
 impl Address {
     pub fn of_source(url: &str) -> Result<Address, Error> {
-        Address::parse("source", url, "PGPASSWORD")
+        let address = Address::parse("source", url, "PGPASSWORD")?;
+        Ok(Address { own_settings: CHECKS_ARE_NOT_PLANNED, ..address })
     }
 
     /// What the source's roles wrote runs there as its owner, and never as the importing role.

@@ -23,6 +23,10 @@ impl Comparison {
         let mut comparison = Comparison { equal: Vec::new(), not_compared: Vec::new() };
         for table in all {
             match equal.get(&table.relation) {
+                Some(&rows) if table.hides_generated => {
+                    let name = format!("{} (but for its generated columns)", table.quoted_name);
+                    comparison.equal.push((name, rows))
+                }
                 Some(&rows) => comparison.equal.push((table.quoted_name, rows)),
                 None => comparison.not_compared.push(table.quoted_name),
             }

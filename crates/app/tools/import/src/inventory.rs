@@ -3,10 +3,13 @@
 //! Everything that PostgreSQL knows is in its catalogs. Each catalog is listed here with the way in
 //! which its rows reach the target. One that is not listed, as a newer release may have, is refused.
 
+use std::collections::BTreeMap;
+
 use postgres::Client;
 
 use crate::Error;
 use crate::differences::Differences;
+use crate::rows::list_tables;
 
 /// `pg_dump` prints these, so the rehearsal tries them. [`REFUSALS`] has the exceptions.
 const DUMPED: &str = "
@@ -144,6 +147,24 @@ const WARNINGS: &[(&str, &str)] = &[
     ),
 ];
 
+/// A replica has neither rows nor a state for these.
+const UNREADABLE: &str = "SELECT oid, oid::regclass::text FROM pg_class
+    WHERE relpersistence = 'u' AND relkind IN ('r', 'S') AND pg_is_in_recovery()";
+
+/// Those that a table's generated columns call. Unlike a GRANT, OR REPLACE writes a function's dependency on its schema anew.
+const REPLACED_FUNCTIONS: &str = "
+    SELECT DISTINCT call.refobjid::regprocedure::text FROM pg_attrdef d
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated = 's'
+    JOIN pg_depend call ON call.refclassid = 'pg_proc'::regclass
+        AND (call.classid, call.objid, call.objsubid) IN ((d.tableoid, d.oid, 0), ('pg_class'::regclass, adrelid, adnum))
+    JOIN pg_depend home ON (home.classid, home.objid, home.refclassid) = (call.refclassid, call.refobjid, 'pg_namespace'::regclass)
+    WHERE adrelid = $1 AND age(home.xmin) < age(d.xmin)";
+
+/// The names of the tables and sequences that the source can't read, by their oids.
+pub(crate) fn unreadable(source: &mut Client) -> Result<BTreeMap<u32, String>, Error> {
+    Ok(source.query(UNREADABLE, &[])?.iter().map(|row| (row.get(0), row.get(1))).collect())
+}
+
 pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
     let mut differences = Differences::default();
     let words = |text: &'static str| text.split_whitespace();
@@ -153,6 +174,24 @@ pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
     }
     for (reason, sql) in REFUSALS {
         objects(source, sql)?.into_iter().for_each(|object| differences.refuse(object, *reason));
+    }
+    for name in unreadable(source)?.values() {
+        differences.refuse(
+            format!("the contents of {name}"),
+            "it is unlogged, and the source is a replica; import from its primary",
+        );
+    }
+    for table in list_tables(source)?.iter().filter(|it| it.hides_generated) {
+        let values = format!("the generated values of {}", table.quoted_name);
+        let remark = "are computed anew, and can't be compared, since an index or the like of that table calls a role's function";
+        match source.query(REPLACED_FUNCTIONS, &[&table.relation])?.first() {
+            None => differences.warnings.push(format!("{values} {remark}")),
+            Some(function) => {
+                let function: &str = function.get(0);
+                differences
+                    .refuse(values, format!("{function} has been replaced, but they {remark}"));
+            }
+        }
     }
     for (remark, sql) in WARNINGS {
         differences

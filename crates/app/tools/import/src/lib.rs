@@ -145,9 +145,10 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Compa
         return Ok(None);
     }
 
-    let (mut tables, omitted): (Vec<_>, Vec<_>) = rows::list_tables(&mut anchor)?
-        .into_iter()
-        .partition(|table| schema.creates(table.relation));
+    let unreadable = inventory::unreadable(&mut anchor)?;
+    let is_copied = |relation| schema.creates(relation) && !unreadable.contains_key(&relation);
+    let (mut tables, omitted): (Vec<_>, Vec<_>) =
+        rows::list_tables(&mut anchor)?.into_iter().partition(|table| is_copied(table.relation));
     // It ends a transaction, so that nothing is open to everyone or the importer's even for a moment.
     let secure = |mut creation: Transaction<'_>, anchor: &mut Client| -> Result<(), Error> {
         Access::without_roles(&source, anchor, &mut creation)?.carry(&mut creation)?;
@@ -166,7 +167,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Compa
     let rewritten = rows::rewritten_tables(&mut anchor)?;
     if let Some(table) = tables.iter().find(|table| rewritten.contains(&table.relation)) {
         return Err(Error::Unfit(format!(
-            "the source rewrote {} while it was copied; drop what was imported before trying again",
+            "the source rewrote or dropped {} while it was copied; drop what was imported before trying again",
             table.quoted_name
         )));
     }
@@ -183,7 +184,7 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Compa
             object.create(&mut builder)?;
         }
     }
-    copy_sequences(&mut anchor, &mut builder, |it| schema.creates(it))?;
+    copy_sequences(&mut anchor, &mut builder, is_copied)?;
     let mut finishing = builder.transaction()?;
     schema.finish(&mut finishing)?;
     finishing.commit()?;
@@ -226,11 +227,13 @@ fn copy_sequences(
     target: &mut Client,
     is_wanted: impl Fn(u32) -> bool,
 ) -> Result<(), Error> {
-    let sequences = "SELECT oid, oid::regclass::text FROM pg_class WHERE relkind = 'S'";
+    let sequences = "SELECT c.oid, c.oid::regclass::text, format('%I.%I', nspname, relname)
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'S'";
     for sequence in source.query(sequences, &[])?.iter().filter(|it| is_wanted(it.get(0))) {
         // `pg_sequences` has no value for one that was set but not drawn from since.
-        let name: &str = sequence.get(1);
-        let state = source.query_one(&format!("SELECT last_value, is_called FROM {name}"), &[])?;
+        let (name_of_now, name): (&str, &str) = (sequence.get(1), sequence.get(2));
+        let state =
+            source.query_one(&format!("SELECT last_value, is_called FROM {name_of_now}"), &[])?;
         let (value, is_called): (i64, bool) = (state.get(0), state.get(1));
         target
             .execute("SELECT setval($1::text::regclass, $2, $3)", &[&name, &value, &is_called])?;

@@ -19,12 +19,14 @@ pub(crate) struct Table {
     pub quoted_name: String,
     /// Quoted, and without generated columns.
     pub columns: String,
-    /// The generated ones, which the target computes for itself. None if it has code.
+    /// The generated ones, which the target computes for itself. None if they can't be read.
     generated: Option<String>,
+    /// Whether it has some that can't: only a query gives them, and only the code of checks can be kept out of one.
+    pub hides_generated: bool,
     pub blocks: i64,
     /// Whether an index, a check or the like calls a function that a role wrote. To plan a query,
     /// the source runs those that have constant arguments, and does so as the reader. So such a table
-    /// is only ever read whole, by a COPY that has no query.
+    /// is only ever copied whole, by a COPY that has no query.
     pub has_code: bool,
 }
 
@@ -49,6 +51,7 @@ impl Table {
     /// The same, with the generated columns too.
     fn copy_out_all(&self, start: Option<i64>) -> String {
         let Some(generated) = &self.generated else { return self.copy_out(start) };
+        let start = start.filter(|_| !self.has_code);
         let from = start.map_or(format!("ONLY {}", self.quoted_name), |start| self.piece(start));
         let comma = if self.columns.is_empty() { "" } else { ", " };
         format!("COPY (SELECT {}{comma}{generated} FROM {from}) TO STDOUT", self.columns)
@@ -85,18 +88,21 @@ pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
             LEFT JOIN pg_operator o ON (refclassid, refobjid) = (o.tableoid, o.oid)
             JOIN pg_proc p ON p.oid = coalesce(oprcode::oid, refobjid) AND refclassid IN (p.tableoid, o.tableoid)
             JOIN pg_language l ON l.oid = prolang AND lanname NOT IN ('c', 'internal')
-        ), with_code AS (
+        ), with_planned_code AS (
             SELECT indrelid FROM pg_index WHERE ('pg_class'::regclass, indexrelid) IN (TABLE callers)
-            UNION SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) IN (TABLE callers)
+            UNION SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) IN (TABLE callers) AND contype <> 'c'
             UNION SELECT stxrelid FROM pg_statistic_ext WHERE (tableoid, oid) IN (TABLE callers)
             UNION SELECT relid FROM pg_partitioned_table, pg_partition_tree(partrelid)
             WHERE ('pg_class'::regclass, partrelid) IN (TABLE callers)
+        ), with_code AS (
+            TABLE with_planned_code UNION SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) IN (TABLE callers)
         )
         SELECT c.oid, format('%I.%I', nspname, relname),
                coalesce(string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = ''), ''),
                coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::bigint,
                c.oid IN (SELECT * FROM with_code),
-               string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = 's')
+               string_agg(quote_ident(attname), ', ' ORDER BY attnum) FILTER (WHERE attgenerated = 's'),
+               c.oid IN (TABLE with_planned_code)
         FROM pg_class c
         JOIN pg_namespace n ON n.oid = relnamespace
         LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
@@ -106,18 +112,34 @@ pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
         relation: row.get(0),
         quoted_name: row.get(1),
         columns: row.get(2),
-        generated: row.get::<_, Option<String>>(5).filter(|_| !row.get::<_, bool>(4)),
+        generated: row.get::<_, Option<String>>(5).filter(|_| !row.get::<_, bool>(6)),
+        hides_generated: row.get::<_, Option<&str>>(5).is_some() && row.get(6),
         blocks: row.get(3),
         has_code: row.get(4),
     };
     Ok(source.query(sql, &[])?.into_iter().map(table).collect())
 }
 
-/// Those whose file has changed since the snapshot that `anchor` is at. TRUNCATE empties a table for
+/// Those whose file has changed or gone since the snapshot that `anchor` is at. TRUNCATE empties a table for
 /// older snapshots too, and other rewrites move its rows between the pieces.
 pub(crate) fn rewritten_tables(anchor: &mut Client) -> Result<Vec<u32>, Error> {
-    let sql = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relfilenode NOT IN (0, pg_relation_filenode(oid))";
+    let sql = "SELECT oid FROM pg_class
+        WHERE relkind = 'r' AND relfilenode <> 0 AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)";
     Ok(anchor.query(sql, &[])?.iter().map(|row| row.get(0)).collect())
+}
+
+/// A query finds its table and columns by the names of now, whatever its snapshot. This comes after one, whose lock still holds them.
+fn check_names(reader: &mut Client, table: &Table) -> Result<(), Error> {
+    let sql = "SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        JOIN pg_attribute ON attrelid = c.oid AND NOT attisdropped
+        WHERE c.oid = $1 AND ARRAY[nspname, relname, attname]::text[]
+            IS DISTINCT FROM (pg_identify_object_as_address(c.tableoid, c.oid, attnum)).object_names";
+    match reader.query(sql, &[&table.relation])?.is_empty() {
+        true => Ok(()),
+        false => {
+            Err(Error::Unfit("the source has replaced it or one of its columns meanwhile".into()))
+        }
+    }
 }
 
 /// Stands for a set of rows, in whatever order they come.
@@ -197,6 +219,7 @@ pub(crate) fn copy_piece(
     let rows = from.copy_out(&table.copy_out(Some(start)))?;
     let mut sink = to.copy_in(&table.copy_in())?;
     let checksum = Checksum::of(rows, &mut sink)?;
+    check_names(from, table)?;
     sink.finish()?;
     Ok(checksum)
 }
