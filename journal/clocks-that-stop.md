@@ -13,7 +13,8 @@ answers none before a message has gone out and come back, or it may answer that 
 | Each request waits for a grant that was asked for after it arrived | Sound, and needs no clock. Built, and measured below. Not kept. |
 | The same, but only before answers that no logged commit has vouched for | It would spare pipelined transfers, and neither reads nor interactive transactions. Not built. |
 | A peer's answer counts as that proof | It would spread the load. But the peer may have been paused and evicted too, and a lone node has none. Not built. |
-| The lease also runs by the time of day | Built, but not merged, for lack of an independent test. It is nearly free, and helps only from the moment at which the guest's time of day is set right. |
+| The lease also runs by the time of day | [Kept](bugs/lease-ignored-the-time-of-day.md). It is nearly free, and helps only from the moment at which the guest's time of day is set right. |
+| The process's own clock takes in each step of the time of day | One place, but every timeout would fire at an operator's step, and a store would count leases out early. Not built. |
 
 The first took 40 lines. A connection waited after each read of its socket, and the supervisor kept one extra renewal in flight for all who waited. The script passed four times in four.
 Requests a second, in two runs of 3 s each, with three nodes and three stores of a debug build on four cores that had other work too:

@@ -1,10 +1,10 @@
 """A node whose machine was paused with all its clocks, as a hypervisor may do, answers with an old balance when it
 resumes. The pause is emulated, by SIGSTOP and lost_time.c.
 
-Cause: only the lease vouches for a read, and by every clock of the node that is still running.
+Cause: only the lease vouches for a read. Until the time of day is set right, no clock of the node shows that it is over.
 journal/clocks-that-stop.md has the options.
 
-Should: an error, or the new balance. That is so in the control, where the clocks run on.
+Should: an error, or the new balance. That is so in the controls, where the time of day is right on resuming.
 """
 
 import struct
@@ -34,7 +34,7 @@ def start_nodes(site: Site) -> Path:
     return lost_time
 
 
-def stale_answers(stops_clocks: bool) -> int:
+def stale_answers(stops_uptime: bool, stops_day: bool) -> int:
     with Site(nodes=0) as site:
         lost_time = start_nodes(site)
         writer, readers = site.connect(1), [site.connect(0) for _ in range(4)]
@@ -49,7 +49,7 @@ def stale_answers(stops_clocks: bool) -> int:
             reader.start(READ)
         lost = time.monotonic_ns() - paused - COUNTED_NANOS
         with lost_time.open("r+b") as file:
-            file.write(struct.pack("qq", lost * stops_clocks, lost * stops_clocks))
+            file.write(struct.pack("qq", lost * stops_uptime, lost * stops_day))
         site.resume("n0")
         stale = 0
         for reader in readers:
@@ -59,17 +59,22 @@ def stale_answers(stops_clocks: bool) -> int:
         return stale
 
 
-def run(stops_clocks: bool) -> None:
+def run(stops_uptime: bool, stops_day: bool) -> None:
     # The reads race with the news of the eviction.
-    expect(not any(stale_answers(stops_clocks) for _ in range(5)), "the balance was 0, after 1 was committed")
+    is_stale = any(stale_answers(stops_uptime, stops_day) for _ in range(5))
+    expect(not is_stale, "the balance was 0, after 1 was committed")
 
 
 def paused() -> None:
-    run(stops_clocks=True)
+    run(stops_uptime=True, stops_day=True)
 
 
 def control() -> None:
-    run(stops_clocks=False)
+    run(stops_uptime=False, stops_day=False)
 
 
-main(paused, control)
+def control_with_the_day_set_right() -> None:
+    run(stops_uptime=True, stops_day=False)
+
+
+main(paused, control, control_with_the_day_set_right)

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::admission::{LONG_WAIT, LongWaits};
 use super::bell::{Bell, News};
+use super::lost_time::{LostTime, lead_of_day};
 use super::outbox::Outbox;
 use super::ports::{Outlets, Route};
 use super::tally::{Cause, Tally};
@@ -61,6 +62,7 @@ pub(super) struct Core {
     pub writes: u64,
     pub borrowed_rounds: u64,
     waiters: FxHashMap<TransactionId, Waiter>,
+    lost_time: LostTime,
     pub post_waker: Option<Waker>,
 }
 
@@ -156,6 +158,7 @@ impl Hub {
             writes: 0,
             borrowed_rounds: 0,
             waiters: FxHashMap::default(),
+            lost_time: LostTime::new(|| lead_of_day(now())),
             post_waker: None,
         };
         Hub {
@@ -186,6 +189,9 @@ impl Hub {
         input: impl FnOnce(&mut Core, Moment) -> T,
     ) -> T {
         let now = now();
+        if core.lost_time.has_grown(lead_of_day(now), || lead_of_day(tidepool_net::now())) {
+            core.shard.handle_lost_time(tidepool_net::now());
+        }
         for news in self.bell().take_news() {
             match news {
                 News::Notice(notice) => core.shard.handle_notice(now, notice),

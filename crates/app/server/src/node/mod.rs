@@ -24,6 +24,7 @@ mod hub;
 mod leaving;
 mod links;
 mod logins;
+mod lost_time;
 mod memory;
 mod observer;
 mod outbox;

@@ -319,6 +319,13 @@ impl LiveShard {
         self.settle();
     }
 
+    /// Answers then wait for the next renewal, as after any lapse.
+    pub(crate) fn end_lease(&mut self, now: Moment) {
+        self.services.advance(now);
+        let standing = &mut self.services.standing;
+        standing.lease_until = standing.lease_until.min(now);
+    }
+
     /// While the stores are full, only what drops a tree commits.
     pub fn note_space(&mut self, stores_have_space: bool) {
         self.services.log.stores_are_full = !stores_have_space;

@@ -64,6 +64,8 @@ pub struct Shard {
     /// What the next life starts out with.
     heard: Heard,
     is_leaving: bool,
+    /// A lease that ends by then was asked for before the clock last stood still.
+    void_leases_until: Moment,
     /// As last reported.
     reach: Reach,
     reports: VecDeque<Report>,
@@ -109,6 +111,7 @@ impl Shard {
             sounding: None,
             heard: Heard::default(),
             is_leaving: false,
+            void_leases_until: Moment::ZERO,
             reach: Reach::Prompt,
             reports: VecDeque::new(),
             last_view: View::default(),
@@ -177,6 +180,8 @@ impl Shard {
                 self.end_life(now);
                 self.reports.push_back(Report::Ended);
             }
+            (Notice::Control(ControlEvent::Lease { until }), _)
+                if until <= self.void_leases_until => {}
             (Notice::Control(event), Some(life)) => life.live.handle_control(now, event),
             (Notice::LogsInUse(logs), Some(life)) if self.index == 0 => {
                 life.delete_retired_logs(now, logs);
@@ -187,6 +192,12 @@ impl Shard {
             }
             (Notice::Control(_) | Notice::LogsInUse(_), _) => {}
         }
+    }
+
+    /// The clock may have stood still at some time up to `now`, so only a later renewal makes a lease.
+    pub fn handle_lost_time(&mut self, now: Moment) {
+        self.void_leases_until = now + tidepool_membership::timing::LEASE;
+        self.life.iter_mut().for_each(|life| life.live.end_lease(now));
     }
 
     /// See [`LiveShard::take_mail`].
