@@ -55,8 +55,13 @@ impl Session {
 
     /// An error is an answer too: "no such table" and "duplicate key" may both be out of date.
     pub(crate) async fn vouch_for_error(&self, error: SqlError) -> SqlError {
-        // A session that is told only to retry would go on as if it had its advisory locks.
-        if matches!(error.engine, Some(EngineError::NotServing(_) | EngineError::Terminated))
+        // A session that is told only to retry would go on as if it had its advisory locks. They may
+        // also have gone with a wait for another, if that could not be withdrawn.
+        let may_cost_locks = |cause: EngineError| {
+            use EngineError::{LockTimeout, NotServing, Terminated};
+            cause.is_cancellation() || matches!(cause, NotServing(_) | Terminated | LockTimeout)
+        };
+        if error.engine.is_some_and(may_cost_locks)
             && error.state != SqlState::TRANSACTION_RESOLUTION_UNKNOWN
             && let Err(lost) = self.patiently(Session::vouch_for_locks).await
         {

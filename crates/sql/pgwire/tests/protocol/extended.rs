@@ -249,6 +249,20 @@ fn a_commit_is_acknowledged_before_the_loss_of_advisory_locks_is_told() {
 }
 
 #[test]
+fn a_cancel_does_not_hide_the_loss_of_advisory_locks() {
+    let (server, mut watcher) = bank();
+    let mut locker = server.connect();
+    locker.query("SELECT pg_advisory_lock(1)").lines();
+    locker.query("SELECT pg_advisory_lock(2), pg_sleep(100)").send();
+    eventually("it sleeps", || {
+        watcher.query("SELECT pg_try_advisory_xact_lock(2)").lines()[0] == "(f)"
+    });
+    server.ask(MemoryEngine::recover);
+    locker.cancel();
+    assert_eq!(locker.lines(), ["FATAL 57P01"]);
+}
+
+#[test]
 fn one_of_two_deadlocked_transactions_fails() {
     let (server, mut first) = bank();
     let mut second = server.connect();
