@@ -6,17 +6,12 @@
 
 - A segment that is stored while its note is only owed keeps the cluster's own next series out of its place, if the cluster or the backup dies before the note
   commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
-- Four things that [many machines showed](three-terabytes.md#what-is-left): stalls on 96 nodes, half the rate after a lost store, restless leaders, and a generator that hangs.
+- Three things that [many machines showed](three-terabytes.md#what-is-left): stalls on 96 nodes, half the rate after a lost store, and restless leaders.
 - `simulator --seed 3040079 --stack full --chains` failed on `a81c1669`: a commit got 53100 while one store was full and another cut off. The manual allows that, but `lacks_space` counts only a dead store as away.
 - A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
   [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
   stopped leading before anyone else had that. The others needed its vote, and had shorter logs. The simulator's stand-in for Raft steps down too early there, but a crash at that moment may do the same to openraft.
-- A fatal error's last message may keep a process from exiting, if its standard error has stalled.
-- An operator's command has no time limit on the first lookup of a name that never resolves.
-- A long query string of nothing but SET or LISTEN may not heed a cancel.
-- Near the memory limit, very many prepared statements, portals or channels may slow each statement of their connection, as
-  [savepoints did](bugs/savepoints-were-weighed-one-by-one.md).
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
 - `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.

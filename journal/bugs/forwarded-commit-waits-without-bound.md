@@ -14,4 +14,4 @@ ends after 30 s of silence, also those after the log, in which DDL waits for all
 
 **Cost.** None.
 
-**Not covered.** Closing a table lock counts as a wait for a lock, even if it waits for a dead node that can't be evicted.
+Closing a table lock [got its bound later](lock-table-waited-for-a-dead-node.md).

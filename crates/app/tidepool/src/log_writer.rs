@@ -6,8 +6,10 @@
 //!
 //! Lines with the target `audit` are never dropped. Their sessions limit them: see `audit/room.rs` in `tidepool-session`.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, Write};
-use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::panic::PanicHookInfo;
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use tidepool_base::log_progress::LogLine;
@@ -17,9 +19,13 @@ use tracing_subscriber::fmt::MakeWriter;
 const PATIENCE: Duration = Duration::from_millis(200);
 /// For a record of the audit trail. Its session then waits on, and leaves the thread to others.
 const BRIEF_PATIENCE: Duration = Duration::from_millis(1);
+/// For what may be the process's last line.
+const LAST_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// In a stall, ordinary lines beyond this are dropped, and counted.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
+
+static WRITER: OnceLock<LogWriter> = OnceLock::new();
 
 #[derive(Default)]
 pub struct LogWriter {
@@ -39,9 +45,11 @@ struct State {
 
 impl LogWriter {
     pub fn start() -> io::Result<&'static LogWriter> {
-        static WRITER: LazyLock<LogWriter> = LazyLock::new(LogWriter::default);
-        std::thread::Builder::new().name("log".to_owned()).spawn(|| WRITER.keep_writing())?;
-        Ok(&WRITER)
+        std::thread::Builder::new()
+            .name("log".to_owned())
+            .spawn(|| WRITER.wait().keep_writing())?;
+        std::panic::set_hook(Box::new(report_panic));
+        Ok(WRITER.get_or_init(LogWriter::default))
     }
 
     fn keep_writing(&self) -> ! {
@@ -69,6 +77,25 @@ impl LogWriter {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Writes to standard error. If that is a log, its stall does not keep the process from ending.
+pub fn say_last(text: &str) {
+    let Some(log) = WRITER.get() else { return eprintln!("{text}") };
+    let mut state = log.state();
+    state.backlog.extend(text.bytes().chain([b'\n']));
+    let queued = LogLine::queue();
+    log.has_work.notify_one();
+    drop(log.has_written.wait_timeout_while(state, LAST_PATIENCE, |_| !queued.is_written()));
+}
+
+fn report_panic(panic: &PanicHookInfo<'_>) {
+    let (thread, trace) = (std::thread::current(), Backtrace::capture());
+    let text = format!("thread '{}' {panic}", thread.name().unwrap_or("<unnamed>"));
+    match trace.status() {
+        BacktraceStatus::Captured => say_last(&format!("{text}\n{trace}")),
+        _ => say_last(&text),
     }
 }
 

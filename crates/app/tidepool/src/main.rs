@@ -118,7 +118,7 @@ fn main() -> ExitCode {
         Command::Workload(workload) => workload.run(),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {}", with_causes(&error));
+        log_writer::say_last(&format!("error: {}", with_causes(&error)));
         ExitCode::FAILURE
     })
 }

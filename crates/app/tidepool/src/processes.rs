@@ -10,7 +10,7 @@ use tidepool_server::{
 };
 use tracing_subscriber::EnvFilter;
 
-use crate::log_writer::LogWriter;
+use crate::log_writer::{LogWriter, say_last};
 
 /// A long-running command, with its flags for logging.
 #[derive(Args)]
@@ -77,7 +77,7 @@ pub fn init(options: Logged<InitOptions>) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Err(error @ ServerError::AlreadyInitialized(_)) => {
-            eprintln!("error: {error}");
+            say_last(&format!("error: {error}"));
             Ok(ExitCode::from(EXIT_ALREADY_INITIALIZED))
         }
         Err(error) => Err(error.into()),

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tidepool_pgclient::{
     Client, DataRowBody, Login, Message, Methods, ServerError, TLS_REQUEST, tls_config, values,
 };
@@ -19,6 +20,9 @@ use crate::{Error, Target};
 
 /// A paused server accepts connections and says nothing.
 const LOGIN_LIMIT: Duration = Duration::from_secs(5);
+/// A load or an audit has no time limit, so only probes tell it that its server's machine is gone.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBES: u32 = 6;
 
 /// Of a server that refuses a client before it asks for a password, as for want of TLS.
 const NOT_ADMITTED: &str = "28000";
@@ -27,11 +31,18 @@ trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
+async fn dial(endpoint: &str) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(endpoint).await?;
+    socket.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(PROBES))?;
+    Ok(socket)
+}
+
 /// Uses TLS if the server offers it, but on loopback only if told to.
 async fn connect(endpoint: &str, encrypts_loopback: bool) -> io::Result<Box<dyn Socket>> {
     static TLS: LazyLock<TlsConnector> = LazyLock::new(|| Arc::new(tls_config(None)).into());
-    let mut socket = TcpStream::connect(endpoint).await?;
-    socket.set_nodelay(true)?;
+    let mut socket = dial(endpoint).await?;
     let server = socket.peer_addr()?.ip().to_canonical();
     if encrypts_loopback || !server.is_loopback() {
         socket.write_all(&TLS_REQUEST).await?;
@@ -191,4 +202,18 @@ pub(crate) fn numbers(row: &DataRowBody) -> impl Iterator<Item = Result<i128, Er
         let text = value?.map_or("0".into(), String::from_utf8_lossy);
         text.parse().map_err(|_| Error::Unexpected(format!("'{text}' is not a whole number")))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_server_is_probed() {
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = dial(&server.local_addr().unwrap().to_string()).await.unwrap();
+        let socket = SockRef::from(&socket);
+        assert!(socket.keepalive().unwrap());
+        assert_eq!(socket.tcp_keepalive_time().unwrap(), PROBE_INTERVAL);
+    }
 }

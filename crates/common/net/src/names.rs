@@ -15,6 +15,8 @@ use tokio::time::timeout;
 
 /// How long a caller that has an earlier answer waits for a fresh one.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// And one that has none. The system's resolver takes up to 30 s over three silent name servers.
+const FIRST_PATIENCE: Duration = Duration::from_secs(35);
 
 static NAMES: Mutex<BTreeMap<String, watch::Sender<Name>>> = Mutex::new(BTreeMap::new());
 
@@ -52,12 +54,15 @@ async fn resolve_with(
             .into_iter()
             .for_each(|it| name.send_modify(|name| name.finish_lookup(Err(it))));
     }
-    let patience = if name.borrow().addresses.is_empty() { Duration::MAX } else { PATIENCE };
+    let patience = if name.borrow().addresses.is_empty() { FIRST_PATIENCE } else { PATIENCE };
     timeout(patience, async { news.wait_for(|it| !it.is_being_looked_up).await.is_ok() })
         .await
         .ok();
-    let Name { addresses, last_failure, .. } = &*name.borrow();
+    let Name { addresses, last_failure, is_being_looked_up } = &*name.borrow();
     match addresses.is_empty() {
+        true if *is_being_looked_up && last_failure.is_empty() => {
+            Err(io::Error::other("the lookup of its name got no answer"))
+        }
         true => Err(io::Error::other(last_failure.clone())),
         false => Ok(addresses.clone()),
     }
@@ -79,6 +84,15 @@ mod tests {
 
     fn port(number: u16) -> Vec<SocketAddr> {
         vec![SocketAddr::from(([127, 0, 0, 1], number))]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_lookup_that_never_ends_is_an_error() {
+        let silent = |_: &str| loop {
+            std::thread::park();
+        };
+        let outcome = timeout(2 * FIRST_PATIENCE, resolve_with("nowhere:1", silent)).await;
+        assert!(outcome.expect("it gives up").unwrap_err().to_string().contains("no answer"));
     }
 
     #[tokio::test]

@@ -13,6 +13,9 @@ use crate::rows::{Caller, Sink};
 use crate::statement::{Action, Parsed, Statement, StatementCache, in_characters};
 use crate::{Formats, Outcome, Prepared, Session};
 
+/// Statements such as SET and LISTEN never wait, nor look for a cancel, and a string may have thousands.
+const STATEMENTS_PER_BREATH: usize = 64;
+
 /// A simple query whose syntax is known to be right.
 #[derive(Default)]
 pub struct Script {
@@ -109,6 +112,10 @@ impl Session {
             self.start_later_statement()
         }
         self.block.is_shared |= script.len() > 1;
+        if (index + 1).is_multiple_of(STATEMENTS_PER_BREATH) {
+            tokio::task::yield_now().await;
+            self.interrupt().check()?;
+        }
         let (step, before) = (&script.steps[index], self.tally());
         let outcome = self.alarm.clone().watch(pin!(self.run_step(step, &script.text))).await;
         self.attempt.count_statement();

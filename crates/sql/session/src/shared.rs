@@ -45,6 +45,7 @@ pub struct NodeSessions {
     pub(crate) signals_in_flight: Semaphore,
     /// How many more transactions it may prepare before it counts those of the cluster again.
     pub(crate) preparing_credit: AtomicI32,
+    pub(crate) blocked_upgrades: crate::upgrade::BlockedSteps,
     /// Each thread's.
     pub(crate) statistics: Mutex<Vec<Arc<statistics::Table>>>,
 }
@@ -72,6 +73,7 @@ impl NodeSessions {
             preparing_credit: AtomicI32::new(0),
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
             signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
+            blocked_upgrades: Default::default(),
             statistics: Mutex::default(),
         })
     }

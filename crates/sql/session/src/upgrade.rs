@@ -5,11 +5,13 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidepool_catalog::{Catalog, ObjectId, Role};
 use tidepool_ddl::{UpgradeStep, upgrade_steps};
 use tidepool_query::{Host, OutputColumn};
 use tidepool_txn::{EngineError, Interrupt, TableLockMode};
 use tidepool_types::{Context, Result, SqlError, Value};
+use tokio::time::Instant;
 
 use crate::alarm::Alarm;
 use crate::shared::despite_recovery;
@@ -32,6 +34,22 @@ const TRIES: usize = 3;
 const PAUSE: Duration = Duration::from_millis(25);
 /// For a table that a function reads. Its holder may be a prepared transaction, which someone must log in to finish.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The steps that have waited in vain for a lock on this node, with their databases, and when each last gave up.
+#[derive(Default)]
+pub(crate) struct BlockedSteps(Mutex<Vec<((ObjectId, UpgradeStep), Instant)>>);
+
+impl BlockedSteps {
+    fn note(&self, step: (ObjectId, UpgradeStep)) {
+        let mut steps = self.0.lock();
+        steps.retain(|it| it.0 != step);
+        steps.push((step, Instant::now()));
+    }
+
+    fn gave_up_since(&self, step: (ObjectId, UpgradeStep), since: Instant) -> bool {
+        self.0.lock().iter().any(|it| it.0 == step && it.1 > since)
+    }
+}
 
 impl Session {
     /// The first connection to a database has the work done, and those that come meanwhile wait for it.
@@ -98,6 +116,8 @@ impl Session {
         failure: Option<&SqlError>,
         most_tries: usize,
     ) -> Result<()> {
+        let (node, key) = (self.thread.node.clone(), (self.login.database, step));
+        let (blocked, began) = (&node.blocked_upgrades, Instant::now());
         for tries in 1.. {
             self.open_block();
             self.block.modes = Default::default();
@@ -107,8 +127,16 @@ impl Session {
                 // Another connection's step may take long, so this wait alone has no timeout.
                 let lock = self.login.database.upgrade_lock();
                 self.transaction().hold_table_lock(lock, TableLockMode::Exclusive, true).await?;
+                // Or each login in the queue would wait for the same lock in its turn.
+                if blocked.gave_up_since(key, began) {
+                    return Err(EngineError::StatementTimeout.into());
+                }
                 let alarm = Alarm::for_locks(self.interrupt().clone(), LOCK_PATIENCE);
-                alarm.watch(pin!(tidepool_ddl::upgrade(self, step, failure))).await?;
+                let outcome = alarm.watch(pin!(tidepool_ddl::upgrade(self, step, failure))).await;
+                if self.interrupt().check() == Err(EngineError::StatementTimeout) {
+                    blocked.note(key);
+                }
+                outcome?;
                 tidepool_base::await_apart!(self.commit())
             };
             let Err::<(), SqlError>(error) = upgrading.await else { break };

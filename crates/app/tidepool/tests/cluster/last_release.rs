@@ -474,6 +474,21 @@ fn no_login_waits_for_its_prepared_transaction_through_an_indexs_function() {
 }
 
 #[test]
+fn logins_that_queue_for_a_blocked_step_do_not_each_wait_for_its_lock() {
+    let written = Written::named("held-lookup");
+    let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
+    // A second for each would be more than anyone's patience.
+    let pool = [(); 150].map(|()| {
+        let config = cluster.config(0);
+        std::thread::spawn(move || drop(config.connect(NoTls).unwrap()))
+    });
+    eventually("all have logged in", || pool.iter().all(|it| it.is_finished()));
+    pool.into_iter().for_each(|it| it.join().unwrap());
+    rows(&mut cluster.connect(0), "COMMIT PREPARED 'reload'");
+    assert_eq!(sqlstate(&mut cluster.connect(0), "INSERT INTO payments VALUES (1)"), "23505");
+}
+
+#[test]
 fn its_sound_indexes_are_not_rebuilt_for_a_domain_out_of_reach() {
     let written = Written::named("sound-calls");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);

@@ -3,6 +3,8 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -328,6 +330,27 @@ fn a_log_that_no_one_reads_holds_up_no_login() {
     eventually("all have been served", || logins.is_finished());
     node.kill().and_then(|()| node.wait()).unwrap();
     logins.join().unwrap();
+}
+
+#[test]
+fn a_log_that_no_one_reads_does_not_keep_a_failed_process_alive() {
+    let cluster = start("--nodes 1");
+    // Its ports are taken.
+    let argv = cluster.process("node0").argv;
+    let twin = || {
+        let mut command = cluster.command(&argv[0]);
+        command.args(&argv[1..]);
+        command
+    };
+    assert!(String::from_utf8(twin().output().unwrap().stderr).unwrap().contains("error: "));
+
+    let (log, _reader) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while (&log).write(&[0; 4096]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let mut node = twin().stderr(OwnedFd::from(log)).spawn().unwrap();
+    eventually("it has ended", || node.try_wait().unwrap().is_some());
+    assert_eq!(node.wait().unwrap().code(), Some(1));
 }
 
 /// No file can be made to stall without privileges. So this looks at who would be stalled by it.

@@ -107,7 +107,12 @@ impl Transaction {
                 | Stage::Reopening
                 | Stage::Recovering => is_silent(patience),
             },
-            Work::Idle | Work::Entering { .. } | Work::Closing(_) => false,
+            Work::Idle | Work::Entering { .. } => false,
+            // It waits for those inside, but also for a word from every node.
+            Work::Closing(_) => {
+                asked_at.is_some()
+                    && shard.outbox.messages.switch.has_missed_a_peer_for(now, patience)
+            }
             // It may be waiting for the hold of a backup that has died to lapse.
             Work::Parked(Request::Commit(commit)) if crate::wal::is_bulk(&commit.writes) => {
                 has_waited(patience * 4)

@@ -201,9 +201,13 @@ impl Switch {
 
     /// For operators: while this lasts, next to no transaction can finish.
     pub(crate) fn misses_a_peer(&self, now: Moment) -> bool {
-        self.watch.lock().complaints.is_some_and(|(first, last)| {
-            now - last < COMPLAINT_GAP && last - first >= LASTING_COMPLAINT
-        })
+        self.has_missed_a_peer_for(now, LASTING_COMPLAINT)
+    }
+
+    /// Whether its complaints have gone on for so long, and brought no eviction.
+    pub(crate) fn has_missed_a_peer_for(&self, now: Moment, time: Duration) -> bool {
+        let complaints = self.watch.lock().complaints;
+        complaints.is_some_and(|(first, last)| now - last < COMPLAINT_GAP && last - first >= time)
     }
 
     pub(crate) fn mailbox(&self, index: usize) -> &Mailbox {

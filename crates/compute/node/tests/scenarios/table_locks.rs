@@ -1,5 +1,7 @@
 //! A table lock opens again, however its closer ends, and those who wait keep their order.
 
+use std::time::Duration;
+
 use tidepool_base::TransactionId;
 use tidepool_protocol::{EngineError, Reply, Request, TableLock, TableLockMode};
 
@@ -108,4 +110,20 @@ fn a_closer_does_not_wait_for_a_waiter_that_has_given_up() {
     cluster.node(1).cancel(now, waiter);
     assert_eq!(cluster.answer(waiter), Err(EngineError::Cancelled));
     assert!(matches!(cluster.answer(second), Ok(Reply::Entered(_))));
+}
+
+#[test]
+fn a_closer_waits_for_those_inside_but_not_for_ever_for_a_node_that_cannot_be_evicted() {
+    let mut cluster = Cluster::start(3, |config| config.patience = Duration::from_millis(500));
+    let (user, closer) = (cluster.begin(2), cluster.begin(1));
+    cluster.ask(user, hold(TableLockMode::Shared)).unwrap();
+    cluster.submit(closer, hold(TableLockMode::Exclusive));
+    (0..3000).for_each(|_| cluster.step());
+    let now = cluster.now;
+    assert_eq!(cluster.node(1).take_reply(now, closer), None);
+
+    cluster.kill_unnoticed(2);
+    assert_eq!(cluster.answer(closer), Err(EngineError::NO_ANSWER));
+    let reader = cluster.begin(3);
+    assert!(matches!(cluster.ask(reader, hold(TableLockMode::Shared)), Ok(Reply::Entered(_))));
 }

@@ -102,6 +102,18 @@ fn planning_does_not_multiply_its_choices() {
 }
 
 #[test]
+fn an_or_of_two_long_ands_is_planned() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.query("CREATE TABLE t (v int)").lines();
+    let [first, second] = [0, 30_000].map(|from| {
+        Vec::from_iter((from..from + 30_000).map(|it| format!("v <> {it}"))).join(" AND ")
+    });
+    let answers = client.query(&format!("SELECT FROM t WHERE {first} OR {second}")).lines();
+    assert_eq!(answers, ["SELECT 0"]);
+}
+
+#[test]
 fn a_huge_value_is_an_error() {
     assert_all_fail(
         "54000",
@@ -208,6 +220,24 @@ fn a_cancel_ends_a_query_string_of_savepoints() {
     client.query("BEGIN").lines();
     client.query(&"SET LOCAL my.note = 'x'; SAVEPOINT s;".repeat(12_000)).send();
     std::thread::sleep(Duration::from_secs(2));
+    client.cancel();
+    assert_eq!(client.lines().last().unwrap(), "ERROR 57014");
+}
+
+#[test]
+fn a_cancel_ends_a_query_string_of_settings() {
+    let server = TestServer::start();
+    let (mut client, mut watcher) = (server.connect(), server.connect());
+    // In a shortage each statement weighs all of these, so the string runs for long.
+    for thousand in 0..5 {
+        let prepare = |number| format!("PREPARE p{thousand}_{number} AS SELECT;");
+        client.query(&String::from_iter((0..1000).map(prepare))).lines();
+    }
+    server.run_short_of_memory(1 << 30);
+    let settings = "SET my.note = 'x';".repeat(12_000);
+    client.query(&format!("SELECT pg_advisory_lock_shared(1); {settings}")).send();
+    // It has been parsed, which a cancel would end too.
+    while watcher.query("SELECT pg_try_advisory_xact_lock(1)").lines()[0] == "(t)" {}
     client.cancel();
     assert_eq!(client.lines().last().unwrap(), "ERROR 57014");
 }

@@ -21,6 +21,8 @@ const LIKELY_ROUNDS: f64 = 10.0;
 pub(super) const MAX_ESTIMATED_NODES: usize = 32;
 /// Substituting into a condition must not make it grow without bound.
 const MAX_CONDITION_SIZE: usize = 400;
+/// Each is looked for among all the parts of each side of an OR.
+const MOST_COMMON_PARTS: usize = 64;
 
 pub struct Planner<'a> {
     /// As the binder left them.
@@ -241,9 +243,7 @@ impl Planner<'_> {
             if condition.is_volatile() {
                 volatile.push(condition);
             } else {
-                let is_join =
-                    |it: &Expr| it.arguments().iter().all(|side| side.as_slot().is_some());
-                pushed.extend(common_parts(&condition).into_iter().filter(is_join));
+                pushed.extend(common_parts(&condition));
                 pushed.push(condition);
             }
         }
@@ -390,9 +390,15 @@ pub(super) fn summed(kind: Kind, inputs: Vec<Node>) -> Node {
 fn common_parts(condition: &Expr) -> Vec<Expr> {
     let Expr::Apply(Operation::Or, choices) = condition else { return Vec::new() };
     let mut common = choices[0].clone().into_conjuncts();
-    common.retain(|part| {
-        part.is_plain() && choices[1..].iter().all(|it| it.clone().into_conjuncts().contains(part))
-    });
+    let is_join = |it: &Expr| it.arguments().iter().all(|side| side.as_slot().is_some());
+    common.retain(|part| part.is_plain() && is_join(part));
+    common.truncate(MOST_COMMON_PARTS);
+    for choice in &choices[1..] {
+        if !common.is_empty() {
+            let parts = choice.clone().into_conjuncts();
+            common.retain(|part| parts.contains(part));
+        }
+    }
     common
 }
 
