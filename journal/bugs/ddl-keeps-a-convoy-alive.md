@@ -15,6 +15,6 @@ stay increments. [The design](../ddl-beside-queues.md) has the options.
 **Siblings.** Open transactions that end with a COMMIT of their own collapsed in the same way. With 180 clients and a COMMENT on the hot table ten times a second, they fell from about 800 to 110 a second
 after one hold, and stayed there. Now the rate returns.
 
-**Test.** `cluster/ddl_beside_queues.rs`.
+**Test.** `cluster/ddl_beside_queues.rs`. [The simulator and the audit](../rates-after-faults.md) demand that the rate returns.
 
 **Cost.** The announcement of DDL has some bytes for each topic. A commit with reservations and a premise about the schema copies the keys of those rows.

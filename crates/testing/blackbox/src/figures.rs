@@ -83,13 +83,13 @@ fn describe_payday(payday: &Payday, episodes: &[Episode]) -> Vec<String> {
     let mut lines = vec![format!(
         "payday: {count} acknowledged, {unknown} unknown, {retries} retries; its best second had {best}"
     )];
-    for Episode { name, start, end, .. } in episodes {
+    for episode @ Episode { name, start, end, .. } in episodes {
         let Some(before) = timeline.iter().rfind(|it| it.ended < *start) else { continue };
         let during = timeline.iter().filter(|it| (*start..end + SECOND).contains(&it.ended));
         let longest = during.map(|it| it.max_ms).fold(0.0, f64::max);
         lines.push(format!(
-            "{name:26} struck at {:7} a second, p99 {:4.0} ms; longest wait {longest:5.0} ms",
-            before.transfers, before.p99_ms
+            "{name:26} struck at {:7} a second, p99 {:4.0} ms; longest wait {longest:5.0} ms; median rate {:7}",
+            before.transfers, before.p99_ms, payday.median_rate(episode)
         ));
     }
     lines
@@ -107,6 +107,7 @@ fn wait_in_milliseconds(operation: &Operation) -> u64 {
             | bank::Request::Batch(_)
             | bank::Request::Migrate { .. }
             | bank::Request::DropShelf
+            | bank::Request::PaydayDdl
             | bank::Request::PaydayTotal,
         )
         | Request::Journal(journal::Request::Sweep { .. })

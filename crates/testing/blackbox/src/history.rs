@@ -354,6 +354,12 @@ pub struct Episode {
     pub starved_percent: u64,
 }
 
+impl Episode {
+    pub(crate) fn is_calm(&self) -> bool {
+        self.name == format!("{:?}", crate::campaign::Fault::Calm)
+    }
+}
+
 /// Every row, from one snapshot, after the clients have stopped.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Books {

@@ -33,6 +33,7 @@ fn honest_with_payday() -> History {
     *table(&mut history, "payday-totals") = vec![vec![1, 0]];
     read_later(&mut history, bank::Request::PaydayTotal, &[2 * OPENING]);
     read_later(&mut history, bank::Request::PaydayFees, &[1]);
+    read_later(&mut history, bank::Request::PaydayDdl, &[]);
     history
 }
 
@@ -275,6 +276,29 @@ fn a_wrong_payday() {
     breaks(KnownErrors, |it| run(it).errors.insert("XX000".into(), 1));
     breaks(Live, |it| run(it).longest_wait_ms.push(90_000.0));
     breaks(Standby, |it| copy(it, Standby, Some(1)).get_mut("payday-debits").unwrap()[0][1] -= 1);
+}
+
+#[test]
+fn a_rate_that_does_not_come_back() {
+    let is_kept = |spells: &[(&str, i64)]| {
+        let mut history = honest_with_payday();
+        for (number, &(name, transfers)) in (0..).zip(spells) {
+            let (start, end) = (20 * number * SECOND, (20 * number + 4) * SECOND);
+            let episode =
+                Episode { name: name.into(), start, healed: end, end, ..Episode::default() };
+            history.episodes.push(episode);
+            let seconds = (0..4).map(|it| start + it * SECOND);
+            let seconds = seconds.map(|ended| Second { transfers, ended, ..Second::default() });
+            history.payday.as_mut().unwrap().timeline.extend(seconds.filter(|_| transfers > 0));
+        }
+        let mut violations = check(&history).into_iter();
+        !violations.any(|it| it.promise == Live && it.evidence.contains("before PauseSixth"))
+    };
+    let after = |first, second| {
+        is_kept(&[("Calm", 100), ("PauseSixth", 5), ("Calm", first), ("Calm", second)])
+    };
+    assert!(after(90, 120));
+    assert!(!after(89, 100) && !after(95, 89) && !after(100, 0));
 }
 
 #[test]

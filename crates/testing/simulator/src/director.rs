@@ -15,6 +15,10 @@ use crate::world::{World, note};
 
 /// How long a healed cluster may take over each demand. This catches hangs, not slowness.
 const PATIENCE: Duration = seconds(40);
+/// So long after the last fault, a steady load must be back at so much of its rate, and no payment may wait so long.
+const RECOVERY: Duration = seconds(3);
+const RECOVERED_PERCENT: u64 = 80;
+const LONGEST_PAYMENT: Duration = seconds(2);
 
 pub struct Director {
     pub world: Handle,
@@ -34,7 +38,10 @@ impl Director {
             self.shape.stack == Stack::Full && self.shape.stores > tidepool_store_client::COPIES;
         let growth = grows
             .then(|| self.world.spawn(None, change_stores(self.world.clone(), self.random.fork())));
-        self.make_trouble().await;
+        match self.shape.is_steady {
+            true => self.demand_the_same_rate_after_trouble().await?,
+            false => self.make_trouble().await,
+        }
         for ambush in self.shape.ambushes.clone() {
             self.boot_nodes().await;
             self.demand_progress().await?;
@@ -109,6 +116,33 @@ impl Director {
             self.world.sleep(gap).await;
         }
         self.world.join(&saboteurs).await;
+    }
+
+    async fn demand_the_same_rate_after_trouble(&mut self) -> Verdict {
+        self.demand_progress().await?;
+        let load = sql::SteadyLoad::start(self.world.clone(), &mut self.random).await;
+        self.world.sleep(millis(500)).await;
+        let before = load.measure().await;
+        self.make_trouble().await;
+        self.boot_nodes().await;
+        self.demand_progress().await?;
+        // Few faults leave a queue behind by themselves.
+        if self.random.percent(50) {
+            load.hold_the_row(&mut self.random).await;
+        }
+        self.announce("recovery of the rate");
+        self.world.sleep(RECOVERY).await;
+        let after = load.measure().await;
+        load.stop();
+        require!(
+            before.commits > 0
+                && 100 * after.commits >= RECOVERED_PERCENT * before.commits
+                && after.longest_wait < LONGEST_PAYMENT,
+            "rate",
+            self.world.now(),
+            "{before:?} before the faults, and {after:?} from {RECOVERY:?} after them"
+        );
+        Ok(())
     }
 
     async fn lay(&mut self, ambush: Ambush) -> Verdict {

@@ -40,12 +40,15 @@ struct Arguments {
     /// Let the clients speak SQL, and run transactions that spill
     #[arg(long, conflicts_with_all = ["sql", "chains"])]
     spills: bool,
+    /// Let the faults strike a steady load of SQL, and demand that its rate comes back
+    #[arg(long, conflicts_with_all = ["sql", "chains", "spills"])]
+    steady: bool,
     /// Switch on this bug of planted-bugs.txt, with the clients that its line names
     #[arg(long, value_name = "BUG", value_parser = Bug::named)]
     plant: Option<Bug>,
     /// Find a seed that catches each of these planted bugs, or of all: a remembered one, or else one of 5000
     #[arg(long, value_name = "BUG", value_parser = Bug::named, num_args = 0..)]
-    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "like"])]
+    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "steady", "like"])]
     hunt: Option<Vec<Bug>>,
     /// Write the seeds that the hunt finds into planted-bugs.txt
     #[arg(long, requires = "hunt")]
@@ -66,6 +69,7 @@ impl Arguments {
         let mut shape = match &self.plant {
             _ if self.chains => shape.with_chains(),
             _ if self.spills => shape.with_spills(),
+            _ if self.steady => shape.with_steady_load(),
             _ if self.sql => shape.with_sql(),
             Some(bug) => bug.plant(shape),
             None => shape,

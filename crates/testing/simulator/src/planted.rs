@@ -64,7 +64,8 @@ impl Bug {
         let (name, mode) = (fields.next()?, fields.next()?);
         let seeds = fields.next()?.split_whitespace().map(Seed::parse);
         let (seeds, description) = (seeds.collect::<Option<_>>()?, fields.next()?);
-        let is_mode = ["engine", "chains", "sql", "spills", "fuzzer", "stores"].contains(&mode);
+        let is_mode =
+            ["engine", "chains", "sql", "spills", "steady", "fuzzer", "stores"].contains(&mode);
         (is_mode && !description.is_empty()).then_some(Bug { name, mode, seeds, description })
     }
 
@@ -79,6 +80,7 @@ impl Bug {
             "chains" => shape.with_chains(),
             "sql" => shape.with_sql(),
             "spills" => shape.with_spills(),
+            "steady" => shape.with_steady_load(),
             _ => shape,
         };
         shape.planted = Some(self.name);

@@ -75,6 +75,8 @@ pub struct Shape {
     pub(crate) workload: Workload,
     /// If there is one, the clients do this, and `workload` only sets their pace.
     pub(crate) sql: Option<sql::Workload>,
+    /// The faults strike a steady load, whose rate must come back.
+    pub(crate) is_steady: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -169,6 +171,7 @@ impl Shape {
             },
             workload: Workload::draw(random, seed, nodes),
             sql: None,
+            is_steady: false,
         }
     }
 
@@ -193,6 +196,20 @@ impl Shape {
         shape
     }
 
+    /// Like [`Self::with_sql`], under the load of `sql/steady.rs`.
+    pub fn with_steady_load(self) -> Shape {
+        let mut shape = self.with_sql();
+        let random = &mut Random::new(shape.seed.rotate_left(40) ^ 8);
+        shape.sql = shape.sql.map(|workload| workload.with_only_pings(random));
+        (shape.is_steady, shape.rounds) = (true, shape.rounds.min(2));
+        (shape.ambushes, shape.trials) = Default::default();
+        // Its tables and the catalog's journal grow, which must not slow it by itself.
+        (shape.node.cache.cache_bytes, shape.node.cache.page_bytes) = (1 << 30, 8192);
+        // Only a slow sync lets a queue outlast its cause.
+        shape.disk.usual = millis(4);
+        shape
+    }
+
     pub fn with_times_the_clients(mut self, factor: usize) -> Shape {
         self.workload.clients_per_node *= factor;
         self
@@ -213,8 +230,12 @@ impl Shape {
     /// The arguments that replay it.
     pub fn name(&self) -> String {
         let stack = format!("{:?}", self.stack).to_lowercase();
-        let sql =
-            self.sql.as_ref().map_or("", |it| if it.has_batches { " --spills" } else { " --sql" });
+        let sql = match &self.sql {
+            None => "",
+            Some(_) if self.is_steady => " --steady",
+            Some(workload) if workload.has_batches => " --spills",
+            Some(_) => " --sql",
+        };
         let chains = if self.workload.has_chains { " --chains" } else { "" };
         let like = (self.drawn_from != self.seed).then(|| format!(" --like {}", self.drawn_from));
         let plant = self.planted.map(|name| format!(" --plant {name}")).unwrap_or_default();

@@ -36,6 +36,11 @@ fn the_first_seeds_pass_with_spills() {
 }
 
 #[test]
+fn the_rate_comes_back_in_the_first_seeds() {
+    assert_all_pass(8, |seed| Shape::draw(seed, None).with_steady_load());
+}
+
+#[test]
 fn a_coordinator_starts_an_epoch_before_its_timestamps_run_out() {
     let shapes = (0..8).map(|round| Shape::draw(22 + 23 * round, None));
     let spent: u64 = shapes.map(|shape| run(&shape, false).unwrap().mark("epoch_is_spent")).sum();

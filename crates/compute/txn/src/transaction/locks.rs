@@ -707,6 +707,7 @@ impl State {
     pub(super) fn may_escrow(&self) -> bool {
         self.increments != Increments::Locked
             && !self.has_spilled
+            && !(planted!(second_run_locks_its_increments) && self.attempt.inherited.is_some())
             && self.isolation == Isolation::ReadCommitted
     }
 

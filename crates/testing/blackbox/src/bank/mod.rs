@@ -138,6 +138,8 @@ pub enum Request {
     PaydayTotal,
     /// The fees so far.
     PaydayFees,
+    /// DDL on a table that payday doesn't use.
+    PaydayDdl,
     Prepare,
     /// The id of the `Prepare` that it has finished, if any.
     Finish,

@@ -14,10 +14,14 @@ use super::client::{Role, role};
 use super::judge::{Highest, Judge, demand};
 use super::{Request, Tables};
 use crate::connection::{Connection, PATIENCE};
-use crate::history::Time;
+use crate::history::{Episode, SECOND, Time};
 
 pub const OPENING: i64 = 10_000_000_000;
 pub(crate) const DATABASE: &str = "payday";
+
+/// This long after a fault's end, the rate must be back at so much of what it was.
+pub const RECOVERY: Time = 10 * SECOND;
+const RECOVERED_PERCENT: i64 = 90;
 
 /// The books are too large to keep, so they are summed by the remainder of the account.
 const BOOKS: [(&str, &str); 4] = [
@@ -41,7 +45,11 @@ const TOTAL: &str =
 /// These are the hottest rows, and they only grow.
 const FEES: &str = "select sum(balance) from fee_accounts";
 
-pub(crate) const ROLES: [Role; 2] = [
+pub(crate) const UNRELATED_TABLE: &str = "create table notices (id int primary key, body text)";
+const DDL: &str = "alter table notices alter body set default ''";
+
+pub(crate) const ROLES: [Role; 3] = [
+    role("ddl", |client| client.ask(Request::PaydayDdl, DDL), 1, 200),
     role("total", |client| client.ask(Request::PaydayTotal, TOTAL), 1, 3000),
     role("fees", |client| client.ask(Request::PaydayFees, FEES), 4, 50),
 ];
@@ -59,6 +67,17 @@ pub struct Payday {
     /// Their transfers are not in the counts.
     pub payrolls: Option<Value>,
     pub timeline: Vec<Second>,
+}
+
+impl Payday {
+    /// Of the seconds that ended within it. A second that is missing had no transfers.
+    pub(crate) fn median_rate(&self, Episode { start, end, .. }: &Episode) -> i64 {
+        let within = self.timeline.iter().filter(|it| (*start..*end).contains(&it.ended));
+        let mut rates = Vec::from_iter(within.map(|it| it.transfers));
+        rates.resize(rates.len().max(((end - start) / SECOND).max(1) as usize), 0);
+        rates.sort_unstable();
+        (rates[(rates.len() - 1) / 2] + rates[rates.len() / 2]) / 2
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -131,7 +150,8 @@ pub(super) fn check_reads(judge: &mut Judge) {
             "{count} transfers of payday got {message}"
         );
     }
-    judge.check_successes(&["PaydayTotal", "PaydayFees"]);
+    judge.check_successes(&["PaydayTotal", "PaydayFees", "PaydayDdl"]);
+    check_recovery(judge);
     let money = OPENING * judge.column("payday-accounts", 1).iter().sum::<i64>();
     for (read, _, [total]) in judge.answers("PaydayTotal") {
         demand!(judge, total == money, Consistent, "{read:?} saw part of a transfer");
@@ -142,5 +162,28 @@ pub(super) fn check_reads(judge: &mut Judge) {
         let least = earlier.before(read.start);
         demand!(judge, seen >= least, Fresh, "{read:?} should see {least}");
         demand!(judge, seen <= paid, NoDirtyRead, "{read:?} saw more than was ever paid");
+    }
+}
+
+/// Compares each calm spell after a fault with the last one before that fault.
+fn check_recovery(judge: &mut Judge) {
+    let Some(run) = &judge.history.payday else { return };
+    let (mut last_calm, mut last_fault) = (None, None);
+    for episode in &judge.history.episodes {
+        if !episode.is_calm() {
+            last_fault = last_calm.map(|before| (episode, before));
+            continue;
+        }
+        let rate = run.median_rate(episode);
+        if let Some((Episode { name, healed, .. }, before)) = last_fault {
+            demand!(
+                judge,
+                100 * rate >= RECOVERED_PERCENT * before,
+                Live,
+                "payday did {before} a second before {name}, and {rate} when that had been over for {} s",
+                (episode.start - healed) / SECOND
+            );
+        }
+        last_calm = Some(rate);
     }
 }

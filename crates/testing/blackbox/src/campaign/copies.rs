@@ -83,9 +83,17 @@ impl Campaign {
         let (is_current, archive) =
             (followed == self.cluster.folders(), text(&self.cluster.archive));
         // A standby is slower than the peak, and `--from` would have it catch up first.
-        let mut promote = vec!["promote", "--from", &archive];
-        promote.extend((!has_all_been_archived).then_some("--accept-loss"));
-        let caught_up = (!self.plan.has_peak()).then(|| cluster.tool(&promote));
+        let catch_up = || match cluster.tool(&["promote", "--from", &archive]) {
+            // Only a first site that is still in use is a reason to ask for consent.
+            Err(error)
+                if !has_all_been_archived
+                    && error.to_string().contains("consent with --accept-loss") =>
+            {
+                cluster.tool(&["promote", "--from", &archive, "--accept-loss"])
+            }
+            outcome => outcome,
+        };
+        let caught_up = (!self.plan.has_peak()).then(catch_up);
         // `--from` may be refused only for a later folder, and the standby must then take over without it.
         let may_be_refused = |error: &anyhow::Error| {
             followed != self.cluster.folders()

@@ -27,6 +27,8 @@ use crate::{Promise, Violation};
 const SHORTEST_FAULT: Duration = Duration::from_secs(4);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 const SURGE: Time = 8 * SECOND;
+/// Before each fault that strikes the bank's workloads.
+const LULL: Time = 3 * SECOND / 2;
 
 /// What runs beside the bank's recording clients.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -202,7 +204,7 @@ impl Campaign {
         });
         let surge = surge.transpose()?;
         if load.bank.is_on() {
-            sleep(Duration::from_micros(if has_surge { SURGE / 2 } else { 3 * SECOND / 2 }));
+            sleep(Duration::from_micros(if has_surge { SURGE / 2 } else { LULL }));
         }
         if fault.cuts() {
             wait_until("all callers are known", || Ok(cluster.network.knows_its_callers()))?;

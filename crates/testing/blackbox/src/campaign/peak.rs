@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
-use super::{Campaign, Fault};
+use super::{Campaign, Fault, LULL};
 use crate::Promise;
 use crate::bank::Clients;
 use crate::bank::payday::{self, DATABASE, Payday};
@@ -40,6 +40,7 @@ impl Campaign {
         let endpoint = &self.cluster.endpoints()[0];
         let mut connection =
             Connection::log_in(endpoint, "tidepool", PASSWORD, DATABASE, PATIENCE)?;
+        connection.query(payday::UNRELATED_TABLE)?;
         Ok(connection.query("alter sequence transfers_id_seq cache 1000").map(drop)?)
     }
 
@@ -88,12 +89,17 @@ impl Campaign {
         self.promising(Promise::Live, |campaign| {
             wait_until("payday has begun", || Ok(seconds.lock().len() >= LONGEST_REST))?;
             for (number, &fault) in faults.iter().enumerate() {
-                wait_for(
-                    Duration::from_secs(LONGEST_REST as u64),
-                    "the peak is back",
-                    is_near_the_peak,
-                )
-                .ok();
+                match campaign.history.episodes.last() {
+                    // Its rate is judged, so it begins when the time for recovery is up.
+                    Some(last) if fault == Fault::Calm && !last.is_calm() => {
+                        let due = last.healed + payday::RECOVERY - LULL;
+                        thread::sleep(Duration::from_micros(due.saturating_sub(now())));
+                    }
+                    _ => {
+                        let longest = Duration::from_secs(LONGEST_REST as u64);
+                        wait_for(longest, "the peak is back", is_near_the_peak).ok();
+                    }
+                }
                 if seconds.lock().len() + LAST_SECONDS > length {
                     campaign.say(&format!("no time is left for {:?}", &faults[number..]));
                     break;

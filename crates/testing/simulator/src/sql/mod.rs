@@ -17,6 +17,7 @@ mod engine;
 mod history;
 mod jobs;
 mod server;
+mod steady;
 mod turnstile;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub use engine::pushdown;
 pub use jobs::Workload;
 use rustc_hash::FxHashMap;
 pub use server::{Timers, serve};
+pub use steady::SteadyLoad;
 use tidepool_base::TransactionId;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedSender;

@@ -178,6 +178,17 @@ impl Workload {
         self.accounts.is_multiple_of(3)
     }
 
+    /// Leaves the cluster to `steady.rs`.
+    pub fn with_only_pings(self, random: &mut Random) -> Workload {
+        Workload {
+            jobs: Mix::of_all(random, &[Job::Ping]),
+            has_migrations: false,
+            increments: "committing",
+            prepared_percent: 0,
+            ..self
+        }
+    }
+
     pub fn with_batches(self, random: &mut Random) -> Workload {
         let mut jobs =
             vec![Job::Batch, Job::Batch, Job::CheckShelves, Job::WatchGauge, Job::TouchStock];
