@@ -311,3 +311,47 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | DDL with a pending check; SELECT INTO under EXECUTE | fixed | `ddl-before-deferred-checks.txt`, `rows-of-expressions.txt` |
 | K36 | open | `valid_statement_gets_another_error.py`; 92 and 113. No fix was tried |
 | Queries with effects, windows, grouping sets, views and functions | not shown | `no_rewrite_changes_an_answer_or_how_often_a_function_runs`, and 6,000 more. PostgreSQL is the only oracle; there is no switch for the rewrites |
+
+## Stalls
+
+23 of the review's 24 scripts were run again on a release build, and were right. The other, K19's, needs a quiet machine.
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K19, a lasting collapse after a pause | fixed | `cluster/ddl_beside_queues.rs`. [The simulator and the audit](../rates-after-faults.md) now demand the rate, and the simulator catches it when it is planted |
+| K20, half the rate with 3 TB after a store's loss | not tried | It needs many machines, and stays a known issue |
+| K21, no answers on starved cores | fixed in part | Two unbounded waits that fit it: `a_forwarded_commit_waits_no_longer…` and `waiters_share_only_a_lack_of_answers…`. The three campaigns were not run again, so it stays a known issue |
+| K22, 96 nodes and one sequence | not tried | It needs many machines. The larger stock is still taken back, and it stays a known issue |
+| K23, a lost page of an unread index | fixed in part | `an_entry_for_a_leaf_that_cannot_be_read…`. Open: a page that is lost after it was read (`stalls/replay_waits_for_a_lost_page.py`). No fix was built. To skip the write would lose a commit, so such writes need a home outside the logs, which is a new format |
+| K27, evictions without a fault | not tried | It was seen on many machines, and stays a known issue. One cause is fixed: `an_entry_that_is_slow_to_commit_ends_only_the_lease_that_it_is_about` |
+| K30, `workload history` hangs | fixed | `a_silent_server_is_probed`. The cause is likely, and was not shown on many machines |
+| K31 and K32, starvation at hot rows | not tried | They need 12 and 24 busy nodes, and stay a known issue |
+| K33, the feed and a standby fall behind | open | Plain speed, and a known issue. No test |
+| K34, long waits at 3 TB | not tried | It needs many machines |
+| K35, no timeout ends a commit | fixed | `slow_logs.rs` of the node's scenarios |
+| K39, a late timeout | not shown | A timeout of 1 s ended a literal of two million timestamps after 1.2 s. A view with 120,000 items gets 54000 after 1.3 s |
+| K47, a test fails beside one starved node | not tried | The record does not name the test. By it, the node was rightly demoted |
+| K54, a stalled standard error | fixed | `a_log_that_no_one_reads_does_not_keep_a_failed_process_alive` |
+| K54, a name that never resolves | fixed | `a_first_lookup_that_never_ends_is_an_error` |
+| K54, a long string of SET or LISTEN | fixed | `a_cancel_ends_a_query_string_of_settings` |
+| K54, many prepared statements in a shortage | no hang, but slow | Each statement of that connection weighs them all. It can be cancelled, and lets others run, as the same test shows |
+| W5, a frozen node's clients believe that they hold advisory locks | no fix is possible | A frozen process can tell no one, and the others must go on. PostgreSQL's clients are no better off after a failover. For a node that runs it is fixed: `the_holder_of_an_advisory_lock_is_cut_off…` |
+| A paused machine serves old reads | fixed in part | [Once its time of day is set right](../bugs/lease-ignored-the-time-of-day.md). Open before that: `stalls/paused_machine_serves_stale_reads.py` |
+| Logins queue behind an upgrade's step | fixed | `logins_that_queue_for_a_blocked_step…` |
+| A superuser's login in a storm | fixed in part | None is dropped. Open: one may take over 12 s (`stalls/login_storm_cuts_off_the_superuser.py`). A release build passed it twice in two |
+| Fresh bounds for each waiter at sequences, the catalog and the inbox | fixed | `waiters_share_only_a_lack_of_answers…` |
+| `Work::Closing` has no bound | fixed | `a_closer_waits_for_those_inside_but_not_for_ever…` |
+| A cancelled wait for a second advisory lock costs the first | fixed | It showed on real processes. The session now ends in that answer: `a_cancel_does_not_hide_the_loss_of_advisory_locks` |
+| An OR of two ANDs of 30,000 terms | fixed | It showed. `an_or_of_two_long_ands_is_planned` |
+| EXPLAIN of 30,000 CTEs | not shown | A timeout of 1 s came after 1.6 s |
+| Open transactions pin pages | not settled | One of 24,000 increments on rows of 30 KB committed, with two nodes at 580 and 519 of their 600 MiB. A larger one may still get 53200 |
+| A slot's functions say 40001 for an unknown outcome | fixed | `no_error_says_that_nothing_was_done_once_a_slot_has_moved` |
+| An evicted node's client gets 40001 for 57P03 | no bug | [Its transaction has not committed](../bugs/slot-is-consumed-by-a-call-that-says-retry.md), and a retry is right |
+| `pg_stats` leaves out a table that it can't read | fixed | `neither_workers_nor_samples_make_a_statement_wait_twice` |
+| Second runs beside unrelated DDL | fixed | `ddl_on_another_table_makes_no_waiter_run_again` |
+| A starved background task holds the catalog's lock | fixed in part | Its waiters have a bound, and heed a cancel. Not tried with a starved task |
+| Process ids repeat every 2,047 incarnations | not tried | Read: two sessions would also need the same 20 random bits |
+| A crash loop under new names uses up the epochs | not tried | Read: it is so, after some half a million starts |
+| sqlsmith does not start | open | `pg_type` has no `internal`. No test |
+| `pace.rs` on busy cores; processes that are stopped for 70% of the time; the supervisor's locks; a node that drops large packets and keeps rejoining | not tried | |
+| The capture's memory; the decoding thread's interrupt; workers of UPDATE and COPY; the size of cached plans; a large UPDATE after a wait; a second run's admission; HAProxy's hour; PgBouncer after a 57P03 | not tried | |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 850: 821 fixed, 9 refused, 7 left, 13 no bug.
+Of 859: 830 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -693,14 +693,23 @@ Of 850: 821 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| wrong | [A session got only 57014, though its advisory locks had gone to another](cancel-hid-the-loss-of-advisory-locks.md) | fixed |
+| wrong | [A paused machine served old reads though its time of day had been set right](lease-ignored-the-time-of-day.md) | fixed |
 | wrong | [An unknown outcome left a session half changed](unknown-outcome-left-the-session-half-changed.md) | fixed |
 | stop | [Advisory locks used up a node's descriptors](advisory-locks-used-up-descriptors.md) | fixed |
+| stop | [A command waited for ever if the first lookup of a name never ended](first-lookup-had-no-limit.md) | fixed |
 | stop | [A forwarded commit waited without bound](forwarded-commit-waits-without-bound.md) | fixed |
+| stop | [LOCK TABLE waited without bound for a dead node that could not be evicted](lock-table-waited-for-a-dead-node.md) | fixed |
+| stop | [After an upgrade, each login in turn waited a second for a prepared transaction](logins-queued-behind-an-upgrades-step.md) | fixed |
 | stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |
 | stop | [A node whose path passed only small packets was never evicted](node-passes-only-small-frames.md) | fixed |
+| stop | [An OR of two long ANDs was planned past any timeout](or-of-long-ands-was-planned-without-end.md) | fixed |
 | stop | [Under overload, reports starved logins and commits](reports-starve-logins-and-commits.md) | fixed |
 | stop | [Sessions waited out the bound for the catalog one after another](sessions-wait-for-the-catalog-in-turn.md) | fixed |
+| stop | [A process that had failed could not end while its log was stalled](stalled-log-kept-a-failed-process-alive.md) | fixed |
+| stop | [A long query string of SET or LISTEN ignored a cancel, and held its thread](string-of-settings-ignored-a-cancel.md) | fixed |
 | stop | [Takers of a table lock starved its readers](table-lockers-starve-readers.md) | fixed |
+| stop | [`tidepool workload` waited for ever for a machine that was gone](workload-waited-for-a-lost-machine.md) | fixed |
 | promise | [Behind HAProxy, vanished clients kept their locks, and a demotion ended transactions](haproxy-breaks-two-promises.md) | fixed |
 | promise | [A holder that was answered at a Flush heard late of its lost lock](holder-answered-at-a-flush-heard-late.md) | fixed |
 | promise | [The holder of a lost advisory lock heard of it late](holder-of-an-advisory-lock-hears-late.md) | fixed |

@@ -1,7 +1,7 @@
 """A node whose machine was paused with all its clocks, as a hypervisor may do, answers with an old balance when it
 resumes. The pause is emulated, by SIGSTOP and lost_time.c.
 
-Cause: only the lease vouches for a read. Until the time of day is set right, no clock of the node shows that it is over.
+Cause: only the lease vouches for a read. Until the time of day is set right, no clock shows that it is over.
 journal/clocks-that-stop.md has the options.
 
 Should: an error, or the new balance. That is so in the controls, where the time of day is right on resuming.
