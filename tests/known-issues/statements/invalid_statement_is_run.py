@@ -32,7 +32,8 @@ def increment_of_a_row_that_a_check_has_come_to_turn_down():
         """create function ok(text) returns bool immutable language plpgsql as 'begin return true; end';
         create table t (id int primary key, note text check (ok(note)), n int);
         insert into t values (1, '', 0); commit;
-        create or replace function ok(text) returns bool immutable language plpgsql as 'begin return false; end'; commit;
+        create or replace function ok(text) returns bool immutable language plpgsql as 'begin return false; end';
+        commit;
         update t set n = n + 1 where id = 1""",
         "23514",
     )
