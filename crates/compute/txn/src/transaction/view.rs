@@ -489,7 +489,15 @@ impl View {
         self.transaction.state().buffer.slot(position).is_read |= is_repeatable;
         let (snapshot, step) = (self.known_snapshot(), self.step());
         let locked = self.transaction.state().buffer.slot(position).use_lock(mode, snapshot, step);
-        if !(is_repeatable && locked.changed) {
+        if let (
+            true,
+            LockMode::KeyShare,
+            Locked { row: None, changed: false, rewritten: false, .. },
+        ) = (is_repeatable, mode, &locked)
+        {
+            // It may have passed an inserter whose commit is in the snapshot. Only a read waits for that.
+            return Ok(Some(Locked { row: Box::pin(self.get(row)).await?, ..locked }));
+        } else if !(is_repeatable && locked.changed) {
             return Ok(Some(locked));
         }
         // A row that the snapshot lacks is simply not there, and KeyShare does not mind a plain update.

@@ -1,0 +1,16 @@
+# FOR KEY SHARE returned a row that was older than its snapshot
+
+Area: snapshots. Kind: wrong. Outcome: fixed.
+
+An independent test of clients found it, with `key_share_reads_before_its_snapshot.py`. Under REPEATABLE READ and SERIALIZABLE, 9% of such reads saw half of a transfer.
+A foreign key's check had the same mistake: it gave 23503 for a parent that its snapshot then showed. `69d893fa` has the same code.
+
+**Cause.** Above READ COMMITTED, a lock by the primary key stood in for the read. But a key share passes a writer that is not yet being logged, and that one
+may have a timestamp below the snapshot already. A SERIALIZABLE writer is in that state for as long as it checks its reads.
+
+**Fix.** FOR KEY SHARE reads its row at the snapshot first (`lock_one.rs`), and a key share that finds no row asks the snapshot (`View::lock`).
+Making the lock wait for such writers was the other way. But a read also keeps a later claim from using an early timestamp, and a lock would have had to learn that too.
+
+**Test.** `kept_locks::a_key_share_finds_all_commits_of_its_snapshot` in the cluster tests.
+
+**Cost.** Above READ COMMITTED, one more round trip for FOR KEY SHARE by a primary key, and for a missing parent.
