@@ -1,5 +1,7 @@
 //! Hot rows that are passed on before their writers commit. No client may be able to tell.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidepool_testbed::{PASSWORD, RawClient, eventually, rows};
@@ -201,4 +203,42 @@ fn a_performance_that_strays_from_its_script_makes_no_deadlock() {
     let totals =
         "SELECT sum(coins) FROM pots UNION ALL SELECT balance FROM accounts WHERE balance > 0";
     assert_eq!(rows(&mut client, totals), ["720", "720"]);
+}
+
+#[test]
+fn a_statement_in_a_crowd_reads_other_rows_as_of_before_its_wait() {
+    let cluster = start("--nodes 1 --threads 1");
+    let [mut holder, mut waiter] = [0, 0].map(|node| cluster.connect(node));
+    holder.batch_execute(LEDGER).unwrap();
+    let post = "UPDATE accounts SET balance = balance + 1 WHERE id = 1
+                RETURNING (SELECT version FROM accounts WHERE id = 2)";
+    let pid = rows(&mut waiter, "SELECT pg_backend_pid()").concat();
+    let is_blocked = format!("SELECT pg_blocking_pids({pid}) <> '{{}}'");
+    let is_over = AtomicBool::new(false);
+    let seen = std::thread::scope(|scope| {
+        for mut client in (0..8).map(|_| cluster.connect(0)) {
+            let is_over = &is_over;
+            scope.spawn(move || {
+                while !is_over.load(Ordering::Relaxed) {
+                    client.batch_execute(post).unwrap();
+                }
+            });
+        }
+        let wait_once = |_| {
+            (0..10).for_each(|_| waiter.batch_execute(post).unwrap());
+            holder.batch_execute("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE").unwrap();
+            std::thread::scope(|inner| {
+                let waiting = inner.spawn(|| rows(&mut waiter, post).concat());
+                eventually("it waits", || rows(&mut holder, &is_blocked) == ["t"]);
+                let bump = "UPDATE accounts SET version = version + 1 WHERE id = 2; COMMIT";
+                holder.batch_execute(bump).unwrap();
+                waiting.join().unwrap()
+            })
+        };
+        let seen = catch_unwind(AssertUnwindSafe(|| Vec::from_iter((0..4).map(wait_once))));
+        is_over.store(true, Ordering::Relaxed);
+        drop(holder);
+        seen
+    });
+    assert_eq!(seen.unwrap(), ["0", "1", "2", "3"]);
 }

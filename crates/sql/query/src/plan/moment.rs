@@ -64,7 +64,10 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
     let mut trees: Vec<_> = plain.iter().map(|scan| scan.of.table.tree).collect();
     // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
     let writes_first = program.ctes.iter().any(|cte| cte.writes) && !trees.is_empty() && !takes;
-    program.takes_snapshot_first |= writes_first;
+    // The read of a crowded row may wait for its lock (`txn/src/transaction/rehearsal`), so it must not come first.
+    let locks_beside_reading =
+        scans > 1 && !reads_only_locked_rows && !takes && locks_rows(program);
+    program.takes_snapshot_first |= writes_first || locks_beside_reading && needs_snapshot_to_wait;
     program.needs_snapshot_to_wait = needs_snapshot_to_wait;
     program.reads_without_locking = reads_without_locking;
     program.reads_between_rows = scans > 0 && has_parts;
