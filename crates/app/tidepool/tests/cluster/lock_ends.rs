@@ -59,6 +59,7 @@ fn an_end_is_not_acknowledged_while_a_paused_owner_has_its_locks() {
         .unwrap();
     let until = Instant::now() + Duration::from_millis(1200);
     cluster.pause("node1");
+    cluster.wait_until_paused("node1");
     std::thread::scope(|scope| {
         let ending = scope.spawn(|| holder.batch_execute("ROLLBACK").map(|()| Instant::now()));
         std::thread::sleep(until.saturating_duration_since(Instant::now()));
