@@ -315,7 +315,7 @@ impl CatalogSession {
                 false => Box::pin(lock_parent_rows(transaction, &entries)).await?,
             };
             let view = transaction.view();
-            if batch.len() > 1 && !transaction.may_assume() {
+            if batch.len() > 1 && !transaction.may_assume_rows() {
                 let wanted = linked
                     .iter()
                     .filter(|(.., obligation)| obligation.cause == Cause::ChildWritten);
@@ -364,12 +364,23 @@ impl CatalogSession {
         let Some(table) = catalog.table(obligation.child) else { return Ok(None) };
         let Some(index) = table.index(obligation.key) else { return Ok(None) };
         let at = RowKey { tree: index.tree, key: index.key_from(&obligation.reference) };
-        transaction.lock_newest(&at, LockMode::Update).await?;
+        let Locked { lock, .. } = transaction.lock_newest(&at, LockMode::Update).await?;
         if obligation.cause == Cause::KeyGivenUp {
             return Ok(None);
         }
-        if !has_duplicates(transaction, &at).await? {
+        let holders = first_holders(transaction, &at).await?;
+        if holders.len() < 2 {
             return Ok(None);
+        }
+        // An open writer of the other row may yet give up the key, for which it needs the key's lock.
+        // One that has spilled could not be sure of giving that back.
+        if !transaction.has_spilled() {
+            transaction.end_use(&at, lock).await?;
+            outwait_writers(transaction, table.tree, holders).await?;
+            transaction.lock_newest(&at, LockMode::Update).await?;
+            if first_holders(transaction, &at).await?.len() < 2 {
+                return Ok(None);
+            }
         }
         let (name, columns) = (&index.name, index.part_texts(table));
         let values = crate::value_list(&obligation.reference, context);
@@ -421,15 +432,30 @@ impl CatalogSession {
     }
 }
 
-async fn has_duplicates(transaction: &Transaction, at: &RowKey) -> Result<bool> {
+/// The rows that have a key of a deferrable UNIQUE constraint, or at least two of them.
+async fn first_holders(transaction: &Transaction, at: &RowKey) -> Result<Vec<Key>> {
     let range = KeyRange::with_prefix(at.key.clone());
-    let (mut entries, mut count) = (transaction.latest_view().scan(at.tree, range, false), 0);
-    while count < 2
+    let (mut entries, mut rows) = (transaction.latest_view().scan(at.tree, range, false), vec![]);
+    while rows.len() < 2
         && let Some(batch) = entries.next_batch(2).await?
     {
-        count += batch.len();
+        for (key, entry) in batch.iter() {
+            rows.push(Index::table_key_of(key, entry)?.into());
+        }
     }
-    Ok(count >= 2)
+    Ok(rows)
+}
+
+/// Waits for whomever an insert at each of these keys would.
+async fn outwait_writers(transaction: &Transaction, tree: TreeId, keys: Vec<Key>) -> Result<()> {
+    for row in keys.into_iter().map(|key| RowKey { tree, key }) {
+        if transaction.lock_held(&row) < Some(LockMode::Share)
+            && let Some(Locked { lock, .. }) = transaction.lock_to_insert(&row).await?
+        {
+            transaction.end_use(&row, lock).await?;
+        }
+    }
+    Ok(())
 }
 
 impl Index {
@@ -444,7 +470,7 @@ impl Index {
         let locked =
             transaction.latest_view().lock(&at, LockMode::Update, WaitPolicy::Skip).await?;
         let Some(Locked { lock, .. }) = locked else { return Ok(false) };
-        let is_free = !has_duplicates(transaction, &at).await?;
+        let is_free = first_holders(transaction, &at).await?.len() < 2;
         if !is_free {
             transaction.end_use(&at, lock).await?;
         }

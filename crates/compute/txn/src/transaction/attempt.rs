@@ -125,9 +125,14 @@ impl Transaction {
         self.state().attempt.is_speculating
     }
 
-    /// Whether inserts, increments and foreign keys would now be assumed, and so cost no request.
+    /// Whether inserts would now be assumed, and so cost no request.
     pub fn may_assume(&self) -> bool {
         self.state().attempt.may_assume()
+    }
+
+    /// The same of increments and foreign keys.
+    pub fn may_assume_rows(&self) -> bool {
+        self.state().may_assume_rows()
     }
 
     /// Whether a result or an error that arose so far may rest on a wrong premise.

@@ -382,7 +382,7 @@ impl Transaction {
             if is_deferred && !state.trees_with_deferred.contains(&row.tree) {
                 state.trees_with_deferred.push(row.tree);
             }
-            if count == 0 && state.attempt.may_assume() && !state.attempt.would_count_twice(row) {
+            if count == 0 && state.may_assume_rows() && !state.attempt.would_count_twice(row) {
                 let change = Change::Edit(increment.edits.clone());
                 state.assume(position, Premise::escrow(increment));
                 return state.write(position, change).map(|()| true);
@@ -697,11 +697,6 @@ impl State {
             && self.buffer.find(row).is_some_and(|slot| {
                 slot.mode >= Some(mode.max(LockMode::Share)) && !slot.is_increment()
             })
-    }
-
-    /// Under a fixed snapshot, whether a row "exists" depends on more than its newest version.
-    fn may_assume_rows(&self) -> bool {
-        self.attempt.may_assume() && self.isolation == Isolation::ReadCommitted
     }
 
     pub(super) fn may_escrow(&self) -> bool {

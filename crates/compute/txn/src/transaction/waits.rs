@@ -3,10 +3,12 @@
 //! A second run would go to the back of the row's queue, and take a snapshot from after the wait. Clients can tell both.
 //!
 //! **Invariant.** An attempt that has queued for a row adds no premise, so no later statement can make it run again.
+//! Nor does a statement that has a snapshot put off the wait for a row: DDL or an eviction during that wait would.
 //!
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
-use super::{Result, State, Transaction};
+use super::view::ViewState;
+use super::{Isolation, Result, State, Transaction};
 use crate::{EngineError, KeyLock, LockedRow, Premise, Reply, Request};
 
 #[derive(Default)]
@@ -20,6 +22,15 @@ pub(super) struct Waits {
 }
 
 impl State {
+    /// Whether it may assume that a row exists, or admits an increment. Under a fixed snapshot the first depends on more
+    /// than the row's newest version.
+    pub(super) fn may_assume_rows(&self) -> bool {
+        let is_in_chain = self.attempt.premises.is_following || self.attempt.staging.is_staged();
+        self.attempt.may_assume()
+            && self.isolation == Isolation::ReadCommitted
+            && (is_in_chain || !self.views.iter().any(ViewState::has_own_snapshot))
+    }
+
     /// An increment that becomes a lock is judged here, once all the request's locks have come. This finds the first
     /// that has another lock after it.
     pub(super) fn first_guard_judged_late(

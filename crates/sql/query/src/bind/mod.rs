@@ -55,7 +55,7 @@ pub use self::authors::{Confinement, confined_role, sealed};
 pub use self::call::is_built_in;
 pub use self::coerce::{resolve_declared_type, resolve_type, row_type_of};
 pub use self::collation::Derivation;
-pub(crate) use self::modify::all_arbiters;
+pub(crate) use self::modify::{all_arbiters, refuse_deferrable};
 pub use self::scope::Clause;
 use self::scope::{Column, Level};
 pub use self::uses::{Reach, RelationUse};

@@ -474,7 +474,7 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("ON CONFLICT on a view"));
         }
         let is_named = |index: &tidepool_catalog::Index| {
-            clause.infer.as_ref().is_none_or(|infer| {
+            clause.infer.as_ref().is_some_and(|infer| {
                 let columns = || {
                     each!(infer.index_elems, IndexElem)
                         .map(|it| table.column_named(&it.name).map(|it| it.0))
@@ -623,16 +623,21 @@ impl Binder<'_> {
     }
 }
 
-/// For an ON CONFLICT that names none.
+/// For an ON CONFLICT that names none. PostgreSQL tries the keys from the oldest, and fails if it comes to a deferrable
+/// one. So a row that collides in none of these must pass [`refuse_deferrable`].
 pub fn all_arbiters(table: &Arc<Table>) -> Result<Vec<Option<usize>>> {
-    refuse_deferrable(&table.indexes)?;
     if !table.exclusions.is_empty() {
         return Err(SqlError::unsupported("ON CONFLICT with an exclusion constraint"));
     }
-    Ok(unique_indexes(table).collect())
+    let deferrable = table.indexes.iter().filter(|it| it.deferrable.is_some());
+    let end = deferrable.map(|index| index.id).min();
+    let id_of = |arbiter: Option<usize>| {
+        arbiter.map(|at| table.indexes[at].id).or(table.primary_key.as_ref().map(|it| it.id))
+    };
+    Ok(unique_indexes(table).filter(|&it| end.is_none() || id_of(it) < end).collect())
 }
 
-fn refuse_deferrable<'i>(
+pub fn refuse_deferrable<'i>(
     arbiters: impl IntoIterator<Item = &'i tidepool_catalog::Index>,
 ) -> Result<()> {
     if arbiters.into_iter().any(|index| index.deferrable.is_some()) {

@@ -361,9 +361,16 @@ impl<'p> Writing<'p> {
             conflict.doubt.set(DOUBT_AFTER_CONFLICT);
             return Ok(written);
         }
+        let unless_conflicting = match conflict {
+            Some(Conflict { is_inferred: false, .. }) => {
+                crate::bind::refuse_deferrable(&self.writer.layout().table.indexes)
+            }
+            _ => Ok(()),
+        };
         if let Some(conflict) = conflict
             && let arbiters = self.writer.arbiters(conflict)?
             && !(self.expects_no_conflict
+                && unless_conflicting.is_ok()
                 && run.parts_tied_to_snapshot == 0
                 && self.writer.will_assume_free(host, &self.row).await)
         {
@@ -375,6 +382,7 @@ impl<'p> Writing<'p> {
                 run.rest().await?;
             }
         }
+        unless_conflicting?;
         let (of, key) = (&self.modify.of, self.writer.store_new(host, &self.row).await?);
         run.slots[of.columns()].swap_with_slice(&mut self.row);
         run.note_key(of, &key);
