@@ -8,8 +8,6 @@
   commits. The backup then refuses, and nothing is lost. Eight full stops, most of them just after pausing a node or two stores, did not show it.
 - Three things that [many machines showed](three-terabytes.md#what-is-left): stalls on 96 nodes, half the rate after a lost store, and restless leaders.
 - `simulator --seed 3040079 --stack full --chains` failed on `a81c1669`: a commit got 53100 while one store was full and another cut off. The manual allows that, but `lacks_space` counts only a dead store as away.
-- A commit waits a second at most for its installs. A split that takes longer could still let SKIP LOCKED
-  [pass a free row](bugs/taker-passes-a-row-that-was-put-back.md).
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
   stopped leading before anyone else had that. The others needed its vote, and had shorter logs. The simulator's stand-in for Raft steps down too early there, but a crash at that moment may do the same to openraft.
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
@@ -17,15 +15,12 @@
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
 - A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
-- The table lock of a bare Parse may outlast ROLLBACK TO.
-- After REINDEX, a parent whose key has changed since the snapshot gives 23503, and not 40001.
 - The test `unfinished_work` failed in one of six runs on a very busy machine. Its message was not kept.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. [Two causes](shelved-logs.md) are fixed, and a restart of all nodes is a known issue.
 - Rows of `01ec486` are still computed again on a guess from a function's words.
 - Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - The simulator does not exercise `txn/src/transaction/waits.rs`.
 - A node whose clock is far ahead passes on no right time, so a row that changes hands through it may lose its order of times.
-- A writer was seen to pass a waiting `LOCK ... IN EXCLUSIVE MODE`. Whether that can starve it is not known.
 
 ## Seen, and judged harmless
 

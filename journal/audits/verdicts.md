@@ -66,14 +66,18 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Item | Verdict | Evidence |
 |---|---|---|
 | K13 and W6: a list of keys takes a later row | fixed | Tried again: the waiter left the new row alone. `racing/rows-of-its-own-moment.txt` passes. |
-| K13: a crowded row | open | `waiter_runs_as_if_it_came_later.py`. A snapshot before the wait would stall the chain. No fix was built. |
+| K13: a statement in a crowd reads other rows after its wait | fixed | `chains::a_statement_in_a_crowd_reads_other_rows_as_of_before_its_wait` |
+| K13: a request in a crowd runs its earlier statements again, or finds a later key's new row | open | As if it had arrived later; a snapshot would stall the chain. Read in the code, and described in `waiter_runs_as_if_it_came_later.py`. |
 | K13: a failed guard costs the place | fixed | `racing/failed-guard-before-a-wait.txt` |
-| K13: a GRANT or an eviction moves a waiter's snapshot | open | `waiters_snapshot_moves_after_a_grant.py`. No fix was tried. |
+| K13: a GRANT or an eviction moves a waiting statement's snapshot | fixed | `queueing/snapshots-outlast-a-grant.txt` |
+| The same for an earlier statement of the request | open | `earlier_statement` in `waiter_runs_as_if_it_came_later.py`. [A fix was built](../waiting-with-a-commit-in-hand.md), and broke more. |
+| FOR KEY SHARE, or a foreign key's check, misses a commit of its snapshot | fixed | `kept_locks::a_key_share_finds_all_commits_of_its_snapshot` |
 | K37: 40P01 when a table's holder takes a stronger lock | fixed | `racing/stronger-table-locks.txt` |
 | K37: 40001 for moved rows, LATERAL unions and partition DDL; a row's waiters keep their order | not tried | They stay. The reasons are in `journal/races-against-postgresql.md`. |
-| K37: spilled rows stay locked after ROLLBACK TO; 53100 after a stall | not tried | |
-| K38: no client can tell overlapping increments from a wait | open | One can: a request with its commit in hand holds none of its claims while it waits. `commit_in_hand` in `waiter_runs_as_if_it_came_later.py`. No fix was tried. |
-| K51: a waiter takes another row after an eviction | not tried | Not run again since the review's 720 waiters. The opposite, a needless 40001, is open: `eviction_fails_a_waiter_for_a_fresh_row.py`. |
+| K37: spilled rows stay locked after ROLLBACK TO | open | Seen with 5,000 rows, as the manual says: SKIP LOCKED passed them, and a writer waited. It went on at the transaction's end, and all sums were right. No script. |
+| K37: 53100 after a stall | not tried | |
+| K38: no client can tell overlapping increments from a wait | open | One can: a request with its commit in hand holds none of its claims while it waits. `commit_in_hand` in `waiter_runs_as_if_it_came_later.py`. [Two fixes were built](../waiting-with-a-commit-in-hand.md), and broke more. |
+| K51: a waiter takes another row after an eviction | not shown | 96 waiters by a unique or primary key, a kill of the rows' node, and then another row under the key: each updated nothing. The opposite, a needless 40001, is open: `eviction_fails_a_waiter_for_a_fresh_row.py`. |
 | K57: a small ON CONFLICT insert holds a row while it waits | fixed | `racing/failed-guard-before-a-wait.txt` |
 | K57: partitions dropped one by one; two SHARE locks | open | `waits_where_postgresql_does_not.py` |
 | K57: REASSIGN OWNED and temporary objects | open | `reassign_skips_temporary_tables.py` |
@@ -81,19 +85,27 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | W4: a multi-row INSERT draws ahead of its wait | not shown | Three rows, waiting at the second, while the holder drew 4: they got 2, 3 and 5. |
 | W6: an IMMUTABLE function | not tried | It is among the answers' items. |
 | `Slot::users` is counted by hand | fixed | Replaced by `LockUse`; `together/lock-uses.txt`. The probes found no dropped lock of a foreign key. The join of over 256 rows was not tried. |
-| K49 for REVOKE | not tried | |
+| K49 for REVOKE | not shown | K49's script with a REVOKE, for 50 s of lost packets: no waiter wrote after an earlier one was refused. |
 | A CACHE sequence draws ahead of a wait | no bug | Seen again (1 after `setval` to 500). The manual promises no order with CACHE. |
 | A waiting batch has entered its later tables | open | `waits_where_postgresql_does_not.py`; also `duplicate_waits_for_a_later_table.py`. |
 | A WITH of FOR SHARE holds later rows while its UPDATE waits | open | Seen again. No script, and not compared with PostgreSQL, where it should depend on the plan. |
 | An update of a deferrable UNIQUE key lets FOR KEY SHARE in | open | Seen again. No script; listed as harmless, since no foreign key can refer to such a key. |
 | LOCK TABLE NOWAIT after a handover | fixed | `lock_ends.rs` passes; see `locks-end-one-by-one.md`. |
-| K50 by way of a split; the remainder of locks that end one by one | not tried | |
+| K50 by way of a split | not shown | 1,362 commits put back 30 rows too wide for their page, beside 36 pauses of 1.2 s. SKIP LOCKED found all 30 each time. |
+| The remainder of locks that end one by one | open | `taker_passes_the_row_of_an_ended_taker.py`. [A fix was built](../bugs/locks-end-one-by-one.md), and cut a queue of 600 workers to a tenth. |
+| The remainder of clocks that differ | open | `clock_goes_back_after_a_full_restart.py`. The death of the one node that is ahead did not show it. |
+| Writers starve a queued LOCK ... IN EXCLUSIVE MODE | no bug | They pass only while it waits for those who were locking rows when it came. Beside 18 busy writers and lockers, 40 such locks took 90 ms at most. |
+| Under REPEATABLE READ, a foreign key's check passes after another unique column of the parent has changed | no bug | Seen again. The parent and the key that is referred to are there, and stay locked. A changed, moved or replaced key gave 40001, and no orphan was left. |
+| After REINDEX, a parent whose key has changed gives 23503, and not 40001 | open | Seen. That parent is gone, so a retry would get 23503 too. No script. |
+| A bare Parse's table lock outlasts ROLLBACK TO | open | Seen. The manual says so of all locks on tables. It ends with the transaction, or with the Sync outside one. No script. |
+| A deferrable key's needless 23505 and 55000 | fixed | `deferred-unique-keys.txt`, `partitions.sql` |
+| A later writer wins a deferred key; a refused increment leaves no lock; NOWAIT of a row that has changed since the snapshot | open | `later_writer_wins_a_deferred_key.py`, `row_locks_differ_after_a_change.py`. No fix was built. |
 | The remainder of a replaced parent | fixed | By reading: `early-check-refuses-a-new-parent.md` replaced that guess. `needless_refusals.rs` passes. |
 | Waived claims beyond place 128 | fixed | The planted `recall_misses_late_claims` is caught by seed 77. Not aimed at an eviction. |
 | Memory of a 15 MB row's versions; pruning at 128 MiB; K25 | not tried | |
 | Under `deferred`, a read by a unique key waits | open | `waits_where_postgresql_does_not.py` |
 | A function's `SET increments = deferred` is ignored | not shown | Two open transactions both called it, and neither waited. |
-| Two holders of an advisory lock in a drain | not tried | |
+| Two holders of an advisory lock in a drain | not shown | Nine clients held one lock 1,581 times through 12 drains. No two spans from a grant to the last request that was answered overlapped. |
 | NOWAIT waits for a paused holder | open | `nowait_waits_for_a_paused_holder.py`. No new try: a time limit would bring back the wrong answer of `locks-end-one-by-one.md`. |
 
 ## Copies
@@ -253,7 +265,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | DROP SCHEMA fails after LIKE lost a function | not tried | LIKE no longer loses it |
 | An uncommitted view keeps an index's old name | fixed | `beside_ddl::a_view_that_is_not_yet_committed_…` |
 | An enum variable after ADD VALUE and COMMIT | fixed | Shows on `69d893fa`, and no longer does |
-| Two SHARE locks wait for each other; REASSIGN OWNED passes over temporary objects | open | Seen, and in [the doubts](../doubts.md). Neither changes an answer; no test |
+| Two SHARE locks wait for each other; REASSIGN OWNED passes over temporary objects | open | `waits_where_postgresql_does_not.py`, `reassign_skips_temporary_tables.py` |
 
 ## Answers
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 859: 830 fixed, 9 refused, 7 left, 13 no bug.
+Of 863: 834 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -233,6 +233,7 @@ Of 859: 830 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A transaction that ran again unseen repeated its `setval`, and a value was drawn twice](rerun-repeats-setval.md) | fixed |
 | wrong | [A sequence went backwards after a cancelled draw](sequence-goes-back-after-a-cancelled-draw.md) | fixed |
 | wrong | [SKIP LOCKED passed over an acknowledged update after a recovery](skip-locked-passes-over-a-relocked-row.md) | fixed |
+| wrong | [A statement that joined a crowd read its other rows after the wait](subquery-reads-after-a-crowds-wait.md) | fixed |
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
 | wrong | [A portal on the head of a queue returned a row from after its beginning](taker-fetches-a-later-row.md) | fixed |
 | wrong | [A twin that moved in a later commit passed for the awaited row](twin-moves-in-a-later-commit.md) | fixed |
@@ -402,7 +403,9 @@ Of 859: 830 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
+| wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
+| promise | [A deferrable UNIQUE key gave two errors that PostgreSQL does not](deferrable-key-gives-needless-errors.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
 | promise | [A spilled transaction kept a deferrable key after ROLLBACK TO](spilled-transaction-keeps-a-deferrable-key.md) | fixed |
 
@@ -648,6 +651,7 @@ Of 859: 830 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
 | wrong | [The simulator's ideal stack let a commit pass with an outdated schema](ideal-stack-miscounted-schema-versions.md) | no bug |
+| wrong | [FOR KEY SHARE returned a row that was older than its snapshot](key-share-reads-before-its-snapshot.md) | fixed |
 | wrong | [FOR KEY SHARE under REPEATABLE READ returned a row that had been replaced](key-share-returned-a-replaced-row.md) | fixed |
 | wrong | [FOR KEY SHARE showed half a transfer](key-share-tears-the-snapshot.md) | fixed |
 | wrong | [A read by key that called a function saw two moments](keyed-read-is-torn.md) | fixed |

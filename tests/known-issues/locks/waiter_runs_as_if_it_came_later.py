@@ -1,22 +1,23 @@
-"""A request that waits for a row runs as if it had arrived later, if it has its commit in hand or joins a crowd.
+"""A request that waits for a row runs as if it had arrived later.
 
 What a user sees: a request increments one row and waits for a second, and a later writer of the first row goes ahead
-of it. Or it joins a crowded row, and its subquery shows what was committed during the wait.
+of it. Or it reads, and then waits to increment. If a GRANT or a node's death comes meanwhile, its read shows what was
+committed during the wait. So may those of a request that joins a crowd. The outcome is always that of a later arrival.
 
-Cause: a commit's claims are all or nothing (node/src/transactions/acquire.rs), and "What is left" in
-journal/bugs/second-run-forgets-the-wait.md.
+Cause: a commit's claims are all or nothing (node/src/transactions/acquire.rs), and a second run takes new snapshots.
+journal/waiting-with-a-commit-in-hand.md has the fixes that were tried.
 
-Should: writers keep their order, and the subquery shows the old quota.
+Should: writers keep their order, and the read shows the old quota.
 """
 
-import threading
 import time
 
 from harness import Cluster, main, same
 
 TABLES = """create table t (id int primary key, n int); insert into t values (1, 0);
-    create table quota (id int primary key, n int); insert into quota values (1, 0)"""
+    create table quota (id int primary key, n int); insert into quota values (1, 0); create table log (n int)"""
 HOLD = "begin; select from t where id = 1 for update"
+INCREMENT = "update t set n = n + 1 where id = 1"
 
 
 def after_an_increment(setting):
@@ -25,7 +26,7 @@ def after_an_increment(setting):
         holder.ok(TABLES)
         holder.ok(HOLD)
         first.ok(f"set tidepool.increments = {setting}")
-        first.start("update quota set n = n + 1 where id = 1; update t set n = n + 1 where id = 1")
+        first.start(f"update quota set n = n + 1 where id = 1; {INCREMENT}")
         time.sleep(0.5)
         second.start("update quota set n = n * 10 + 2 where id = 1")
         time.sleep(0.5)
@@ -34,44 +35,31 @@ def after_an_increment(setting):
         same("the writers, in the order in which they wrote", holder.one("select n from quota"), "12")
 
 
-def beside(others):
+def after_a_read(meanwhile):
     with Cluster(nodes=2, flags=["--threads", 1]) as cluster:
-        holder, waiter, is_over = cluster.connect(), cluster.connect(1), threading.Event()
+        admin, holder, waiter = cluster.connect(), cluster.connect(), cluster.connect(1)
         holder.ok(TABLES)
-        request = "update t set n = n + 1 where id = 1 returning (select n from quota where id = 1), n"
-
-        def crowd(client):
-            while not is_over.is_set():
-                client.ok(request)
-
-        threads = [threading.Thread(target=crowd, args=[cluster.connect(n % 2)], daemon=True) for n in range(others)]
-        for thread in threads:
-            thread.start()
-        for quota in range(4):
-            time.sleep(0.2)
-            waiter.ok(request)
-            holder.ok(HOLD)
-            waiter.start(request)
-            time.sleep(0.5)
-            holder.ok("update quota set n = n + 1; commit")
-            if not same("the quota that the waiter read", waiter.collect()[0].rows[0][0], str(quota)):
-                break
-        is_over.set()
-        for thread in threads:
-            thread.join()
+        holder.ok(HOLD)
+        pid = waiter.one("select pg_backend_pid()")
+        waiter.start(f"select n from quota; {INCREMENT}; insert into log values (1)")
+        while admin.one(f"select pg_blocking_pids({pid})") == "{}":
+            time.sleep(0.05)
+        admin.ok(meanwhile)
+        holder.ok("update quota set n = 1; commit")
+        same("the quota that the waiter read", waiter.collect()[0].rows, [("0",)])
 
 
 def commit_in_hand():
     after_an_increment("committing")
 
 
-def crowded_row():
-    beside(8)
+def earlier_statement():
+    after_a_read("grant select on log to public")
 
 
 def control():
     after_an_increment("locked")
-    beside(0)
+    after_a_read("select")
 
 
-main(commit_in_hand, crowded_row, control)
+main(commit_in_hand, earlier_statement, control)

@@ -1,4 +1,4 @@
-//! The differences from PostgreSQL that the manual names.
+//! The differences from PostgreSQL that the manual or the known issues name.
 
 use super::grammar::DEFINING;
 use super::{Reaction, Sent};
@@ -14,7 +14,8 @@ pub struct Difference<'a> {
     pub sent: &'a [Sent; 3],
     /// Another client, which was waiting when this one's query came.
     pub waiter: Option<usize>,
-    pub defers_increments: bool,
+    /// The setting `tidepool.increments`.
+    pub increments: &'a str,
 }
 
 impl Difference<'_> {
@@ -40,7 +41,7 @@ impl Difference<'_> {
             && self.sent[self.client].all.contains("REPEATABLE READ")
             && (skips || self.ours.says("ERROR 55P03"))
         {
-            return Some("With NOWAIT or SKIP LOCKED it gets 55P03 or skips the row");
+            return Some("NOWAIT gives 55P03 and SKIP LOCKED skips, where PostgreSQL gives 40001");
         }
         if let Some(waiter) = self.waiter
             && *self.ours == Reaction::Waits(vec![waiter])
@@ -51,7 +52,8 @@ impl Difference<'_> {
         }
         let was_busy =
             self.theirs.waits() || self.theirs.says("ERROR 55P03") || self.asks(&["SKIP LOCKED"]);
-        admission_of_fewer_locks(self.sent, self.waiter).filter(|_| was_busy && !self.ours.waits())
+        admission_of_fewer_locks(self.sent, self.waiter, self.increments)
+            .filter(|_| was_busy && !self.ours.waits())
     }
 
     /// The words by which the manual admits to it, if it does.
@@ -147,12 +149,8 @@ impl Difference<'_> {
                 waiter_has(&["ATTACH"]) && defines && ours.says("ERROR 40P01"),
             ),
             (
-                "ALTER TABLE is not refused because a foreign key's check is deferred",
-                defines && theirs.says("ERROR 55006") && !ours.waits() && own.contains("children"),
-            ),
-            (
                 "So an UPDATE no longer blocks another",
-                self.defers_increments
+                self.increments == "deferred"
                     && theirs.waits()
                     && self.asks(&INCREMENTING)
                     && self.others_have(&INCREMENTING),
@@ -162,10 +160,14 @@ impl Difference<'_> {
     }
 }
 
-/// The words by which the manual admits that a row may be free now, though PostgreSQL would have it locked.
-pub fn admission_of_fewer_locks(sent: &[Sent; 3], waiter: Option<usize>) -> Option<&'static str> {
+/// The words by which the known issues admit that a row may be free now, though PostgreSQL would have it locked.
+pub fn admission_of_fewer_locks(
+    sent: &[Sent; 3],
+    waiter: Option<usize>,
+    increments: &str,
+) -> Option<&'static str> {
     let commits = |it: &Sent| it.last.ends_with("COMMIT") || !it.all.contains("BEGIN ISOLATION");
-    if waiter.is_some_and(|it| commits(&sent[it])) {
+    if increments != "locked" && waiter.is_some_and(|it| commits(&sent[it])) {
         Some("may hold none of its increments, inserts and foreign keys' parents while it waits")
     } else if sent.iter().any(|it| it.has_waited_in_vain) {
         Some("A row that no longer matches after the wait for it is not left locked")
@@ -177,7 +179,8 @@ pub fn admission_of_fewer_locks(sent: &[Sent; 3], waiter: Option<usize>) -> Opti
 pub fn is_documented(words: &str) -> bool {
     let document = concat!(
         include_str!("../../../../../../docs/connections.md"),
-        include_str!("../../../../../../docs/guarantees.md")
+        include_str!("../../../../../../docs/guarantees.md"),
+        include_str!("../../../../../../README.md")
     );
     document.split_whitespace().collect::<Vec<_>>().join(" ").contains(words)
 }

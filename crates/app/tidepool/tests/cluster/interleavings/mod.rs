@@ -137,6 +137,7 @@ fn compare_locks(
     random: &mut SmallRng,
     sent: &[Sent; 3],
     waiter: Option<usize>,
+    increments: &str,
 ) -> Result<(), String> {
     let may_be_closed = sent.iter().any(|it| DEFINING.iter().any(|part| it.all.contains(part)));
     for probe in probes::draw_probes(random, waiter.is_some()) {
@@ -146,7 +147,7 @@ fn compare_locks(
         let is_closed = may_be_closed && [&expected, &got].iter().any(|it| it[0] == "ERROR 55P03");
         let is_admitted = || {
             probes::finds_more_free(&got, &expected)
-                && admission_of_fewer_locks(sent, waiter).is_some_and(is_documented)
+                && admission_of_fewer_locks(sent, waiter, increments).is_some_and(is_documented)
         };
         if got != expected && !is_closed && !is_admitted() {
             return Err(format!("{probe}\nPostgreSQL: {expected:?}\ntidepool:   {got:?}"));
@@ -217,7 +218,7 @@ fn play(
                     client,
                     sent: &sent,
                     waiter,
-                    defers_increments: increments == "deferred",
+                    increments,
                 };
                 let further = difference.further_admission().filter(|_| grammar == Grammar::Wide);
                 let Some(words) = difference.admission().or(further) else {
@@ -238,7 +239,7 @@ fn play(
             }
         }
         if grammar == Grammar::Wide {
-            let locks = compare_locks([&mut theirs, &mut ours], random, &sent, waiter);
+            let locks = compare_locks([&mut theirs, &mut ours], random, &sent, waiter, increments);
             locks.map_err(|difference| format!("{story}\n{PROBER}> {difference}"))?;
         }
     }

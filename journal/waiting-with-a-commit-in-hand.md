@@ -1,0 +1,26 @@
+# Waiting with a commit in hand
+
+**Problem.** A commit's claims are all or nothing, so a request that waits for one row holds none of its others, and a later writer of those goes first (K38).
+And if a GRANT or an eviction comes during the wait, it runs again, so that its earlier statements read anew. `locks/waiter_runs_as_if_it_came_later.py` shows both.
+The outcome is always that of a request which arrived later, and no update is lost.
+
+Two fixes were built. The rates are of a function that adds to one of 5,000 accounts and to one total, with 900 clients on three nodes, before and after
+one transaction held the total for 0.3 s. They are single runs of a debug build on four busy cores.
+
+| Option | The script | A second, before and after | What else it did |
+|---|---|---|---|
+| As it is | both cases show | 24,800; 26,200 | |
+| Claims become ordinary locks at the first wait | the order is right | 25,300; 13,700 | It failed the holder in a program that locks in order. |
+| A commit that has waited for 20 ms runs again without premises | both are right | 26,100; 15,600 | Three cluster tests failed. |
+
+**The first makes deadlocks.** A commit lists its writes, and then its foreign keys' parents, which is not the order of its statements. So it held a later row while it waited for a parent.
+
+**The second is itself a second run.** The request leaves its queue, and forgets which row it has waited for: a foreign key's check gave 23503 in place of 40001.
+It also turns shared increments into exclusive ones.
+
+**In both, one hold leaves a convoy.** Those who have waited take the total exclusively, so that all later commits wait too, and do the same. Two seconds on, it had not cleared.
+
+**Neither was kept.** A fix needs the claims in statement order, and a way to take the earlier ones without leaving the queue of the awaited one.
+`tidepool.increments = locked` keeps the order of writers.
+
+One part was mended: [a statement keeps its own snapshot](bugs/waiters-snapshot-moves-after-a-grant.md).
