@@ -215,6 +215,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | K26: restless leader among 204 stores | open, not traced (no test) | On four shared cores, 60 idle stores kept one leader for 45 s, and in a second run changed it once during `init`. 102 and 204 starved those cores, and `init` did not finish; 102 changed leaders every few seconds, before these fixes too |
 | K28: a pause, then a death | open, no safe fix for three stores | `paused_store_then_a_death.py`. Store `write_off::a_written_off_store_that_returned_by_one_peer_would_lose_commits_to_one_bad_disk`. A fix for four stores or more was not tried |
 | K29: commits that fit only one by one | fixed | Cluster `full_disks::commits_that_fit_only_one_by_one_succeed_or_are_refused`, and for commits in turn `a_commit_just_after_another_node_has_taken_the_room…` |
+| `69d893fa` opens upgraded stores, and marks them as damaged | fixed | `last_release::…its_stores_go_on_and_are_backed_up_to_the_same_place`, and a try with that release's program |
 | A rolled-back PREPARE leaves the disks full | open | `rolled_back_prepare_leaves_the_disks_full.py` has the cause. Dropping a stored table of 25 MB ended the wait. No fix was built: the cache would have to call off writes that are in flight, splits among them |
 | A cold start waits for a store that was healed away | open, no safe fix found | `cold_start_waits_for_a_store_that_was_healed_away.py`. A narrower wait [lost commits](../bugs/cold-start-serves-before-its-witness.md), and was undone |
 | K53: no witness file on a full disk | fixed | Cluster `full_disks::a_store_that_starts_on_a_full_disk_makes_its_witness_files` |

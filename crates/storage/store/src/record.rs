@@ -1,6 +1,6 @@
 //! What a replica writes in its journal. Replaying the records in order rebuilds its memory.
 //!
-//! Changing any of these types, or any that they hold, changes the format of the data directory.
+//! Changing any of these types, or any that they hold, changes the format of the data directory (`process/directory.rs`).
 //! Variants are only ever added, at the end, so that the earlier format can still be read.
 
 use std::collections::BTreeMap;

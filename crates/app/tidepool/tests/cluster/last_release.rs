@@ -107,10 +107,10 @@ fn go_on_with_its_stores(fixture: &str) {
     let cluster = written.start("first");
     succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
     written.assert_is_whole(&cluster, "acknowledged");
-    assert!(
-        cluster.dir().join("store0/tidepool-store-6").exists(),
-        "the last release would open it"
-    );
+    for store in ["store0", "store1", "store2"] {
+        let has = |format| cluster.dir().join(format!("{store}/tidepool-store-{format}")).exists();
+        eventually("the last release would not open it", || has(7) && !has(6));
+    }
 
     // It would call with formats 4 to 5, or a later build with up to 11, and tells of the mismatch when it has read these.
     for address in cluster.manifest().shape.store_addresses().split(',') {
