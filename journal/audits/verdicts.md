@@ -198,7 +198,8 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | A replica's unlogged tables are copied as empty | fixed | `an_unlogged_table_of_a_replica_does_not_pass_for_an_empty_one` |
 | Generated values change beside a check or an index with a function | fixed in part | `generated_values_are_compared_beside_a_check_that_calls_a_function` and its neighbour. Open: `import_recomputes_values_beside_an_index.py` |
 | A rehearsal never ends beside a new partition | fixed | `a_rehearsal_does_not_wait_for_a_partition_that_no_one_takes_in` |
-| Known: a materialized view fails the import at its end | open | `materialized_view_fails_the_import_at_its_end.py`. No fix was built: a rehearsal on empty tables would catch only that script's case |
+| Known: a materialized view fails the import at its end | fixed in part | `a_materialized_view_that_its_owner_could_not_fill_is_named_before_the_copy`, also for row security. Open: a function that is called for each row (`materialized_view_fails_the_import_at_its_end.py`) |
+| A return gives back a dropped view or definer's function | fixed | `views_and_definers_that_were_dropped_on_tidepool_are_named` |
 | Known: a way back stops at a TRUNCATE or a dropped column | open | `way_back_stops_at_a_truncate_or_a_dropped_column.py`. No fix was built: PostgreSQL's worker refuses both, and truncates no parent that it does not subscribe to. Publishing by roots would change every way back. `status` now names a stop |
 | Known: `system_user` stops pg_dump 15 | fixed, but for `--inserts` | `the_name_system_user_comes_back_from_a_dump`; `dump_with_inserts_stops_at_system_user.py` |
 | The manual's out-of-date statements | fixed | Publications, REPLICA IDENTITY, the standby's rate, the backup's terms, a subscriber's policies, watching a way back. Left: the paragraph on copied disks, single runs in the README, and hashes in CHANGELOG.md |

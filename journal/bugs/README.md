@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 863: 834 fixed, 9 refused, 7 left, 13 no bug.
+Of 866: 837 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -440,6 +440,7 @@ Of 863: 834 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
 | security | [`go-back` ran an ordinary role's code as PostgreSQL's superuser](go-back-ran-a-domains-check.md) | fixed |
 | security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
+| security | [A return gave back a view or a definer's function that had been dropped](go-back-returns-a-dropped-view.md) | fixed |
 | security | [A return revived an old owner](go-back-revived-an-old-owner.md) | fixed |
 | security | [`go-back` revived a policy's old condition, and other rights](go-back-revives-a-policys-condition.md) | fixed |
 | security | [Roles could change the target while an import followed](import-leaves-the-target-open.md) | fixed |
@@ -502,6 +503,7 @@ Of 863: 834 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Two prepared increments could never be committed once their row had grown](prepared-increments-block-each-other.md) | fixed |
 | stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
 | stop | [A purge of wide rows overfilled the cache](purge-of-wide-rows-overfills-the-cache.md) | fixed |
+| stop | [A plain import failed at its end on a materialized view, after a clean dry run](rehearsal-fills-views-as-the-importer.md) | fixed |
 | stop | [A rehearsal of a cutover never ended beside a new partition](rehearsal-waits-for-a-new-partition.md) | fixed |
 | stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
 | stop | [A second VACUUM FULL ended an import](second-vacuum-full-ends-the-import.md) | fixed |
@@ -909,6 +911,7 @@ Of 863: 834 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A cold start on two bad disks served before a witness that was in service](cold-start-serves-before-its-witness.md) | fixed |
 | loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
+| loss | [The last release opened upgraded stores, and marked their disks as bad](last-release-wrecks-upgraded-stores.md) | fixed |
 | loss | [A witness that came late did not stop two bad disks](late-witness-goes-unheard.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |

@@ -1,7 +1,7 @@
 """An import fails at its end if a materialized view reads a role's view, whose function reads what that role may not.
 
 Cause: under the import's `tidepool.confine_code` the function runs as its owner. PostgreSQL runs it as the owner of
-the materialized view.
+the materialized view. The rehearsal misses that if the function is called for each row, since its tables are empty.
 
 Should: the source's rows, or a refusal before anything is copied.
 """
@@ -15,7 +15,9 @@ def run(grant):
     with postgres() as source, Cluster(**SMALL) as cluster:
         source.ok(f"""create role app; create table accounts (balance int); insert into accounts values (100);
             create function assets() returns bigint volatile language sql as 'select sum(balance) from public.accounts';
-            create view seen as select assets(); alter function assets owner to app; alter view seen owner to app;
+            create table days as select 1 as day; grant select on days to app;
+            create view seen as select day, assets() from days;
+            alter function assets owner to app; alter view seen owner to app;
             create materialized view total as table seen; {grant}""")
         has_imported, said = tool(cluster, *command(cluster))
         target = cluster.connect()

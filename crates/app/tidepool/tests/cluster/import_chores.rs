@@ -83,6 +83,24 @@ fn a_rehearsal_does_not_wait_for_a_partition_that_no_one_takes_in() {
 }
 
 #[test]
+fn a_materialized_view_that_its_owner_could_not_fill_is_named_before_the_copy() {
+    let it = Move::new(
+        "CREATE ROLE app; CREATE TABLE accounts AS SELECT 100 AS balance; CREATE TABLE loans AS SELECT 7 AS due;
+         GRANT SELECT ON loans TO app; ALTER TABLE loans ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON loans USING (true);
+         CREATE MATERIALIZED VIEW owed AS TABLE loans; ALTER TABLE owed OWNER TO app;
+         CREATE FUNCTION assets() RETURNS bigint RETURN (SELECT sum(balance) FROM accounts);
+         CREATE VIEW seen AS SELECT assets(); ALTER FUNCTION assets OWNER TO app; ALTER VIEW seen OWNER TO app;
+         CREATE MATERIALIZED VIEW total AS TABLE seen; CREATE MATERIALIZED VIEW twice AS SELECT 2 * assets FROM total",
+    );
+    assert_names(
+        &fail(&mut it.import(&["--dry-run"])),
+        &["public.owed", "public.total", "3 objects"],
+    );
+    it.warnings(&["--skip-unsupported"]);
+    it.assert_same("TABLE accounts");
+}
+
+#[test]
 fn the_addresses_to_which_the_source_limits_its_clients_are_named() {
     let it = Move::new("CREATE TABLE accounts (id int PRIMARY KEY)");
     assert_names(&it.warnings(&["--follow", "--dry-run"]), &["(host 127.0.0.1 255.255.255.255"]);

@@ -488,6 +488,33 @@ fn revoked_rights_and_old_passwords_return_only_with_consent() {
 }
 
 #[test]
+fn views_and_definers_that_were_dropped_on_tidepool_are_named() {
+    let setup = format!(
+        "{PAYMENTS}; CREATE VIEW whole AS TABLE payments; GRANT SELECT ON whole TO app;
+         CREATE VIEW part AS TABLE payments;
+         CREATE VIEW own WITH (security_invoker) AS TABLE payments; GRANT SELECT ON own TO app;
+         CREATE FUNCTION lent() RETURNS int SECURITY DEFINER RETURN 1; CREATE FUNCTION plain() RETURNS int RETURN 1"
+    );
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        let drops = "DROP VIEW whole, part, own; DROP FUNCTION lent, plain";
+        it.target(drops);
+        it.change_source("GRANT SELECT (id) ON part TO app");
+        let said = fail(&mut it.go_back());
+        assert_eq!(
+            Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("  "))),
+            [
+                "EXECUTE on public.lent() for PUBLIC",
+                "SELECT on public.part.id for app",
+                "SELECT on public.whole for app"
+            ]
+        );
+        it.change_source(drops);
+        succeed(&mut it.go_back());
+    });
+}
+
+#[test]
 fn old_owners_policies_defaults_and_limits_are_named() {
     let setup = format!(
         "{PAYMENTS}; CREATE ROLE ledger; ALTER TABLE drafts OWNER TO ledger; CREATE SCHEMA books AUTHORIZATION ledger;

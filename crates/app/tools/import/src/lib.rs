@@ -128,11 +128,13 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Compa
     };
     let mut rehearsal = builder.transaction()?;
     let mut differences = survey(&mut anchor, &mut rehearsal)?;
-    differences.unsupported.extend(schema.rehearse(&mut rehearsal)?);
-    let access = Access::without_roles(&source, &mut anchor, &mut rehearsal)?;
-    differences.extend(access.carry(&mut rehearsal)?.differences);
-    stand_ins.create(&mut rehearsal)?;
-    stand_ins.endow(&mut rehearsal)?;
+    let unsupported = schema.rehearse(&mut rehearsal, |rehearsal| {
+        let access = Access::without_roles(&source, &mut anchor, rehearsal)?;
+        differences.extend(access.carry(rehearsal)?.differences);
+        stand_ins.create(rehearsal)?;
+        stand_ins.endow(rehearsal)
+    })?;
+    differences.unsupported.extend(unsupported);
     rehearsal.rollback()?;
     differences.warnings.extend(stand_ins.warnings.iter().cloned());
     let in_doubt = "SELECT format('the prepared transaction %L', gid) FROM pg_prepared_xacts

@@ -161,15 +161,33 @@ impl Schema {
     }
 
     /// Tries everything on the target, in a transaction that the caller takes back. Omits, and
-    /// returns, what is not supported.
-    pub fn rehearse(&mut self, rehearsal: &mut Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
+    /// returns, what is not supported. `secure` gives objects the owners and rights that the dump does not, under which
+    /// a materialized view is filled.
+    pub fn rehearse(
+        &mut self,
+        rehearsal: &mut Transaction<'_>,
+        secure: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>,
+    ) -> Result<Vec<Unsupported>, Error> {
+        let mut unsupported = self.try_stages(rehearsal, &[Stage::BeforeRows, Stage::AfterRows])?;
+        secure(rehearsal)?;
+        unsupported.extend(self.try_stages(rehearsal, &[Stage::Last])?);
+        unsupported.extend(check_bodies(rehearsal)?);
+        Ok(unsupported)
+    }
+
+    fn try_stages(
+        &mut self,
+        rehearsal: &mut Transaction<'_>,
+        stages: &[Stage],
+    ) -> Result<Vec<Unsupported>, Error> {
         let (mut unsupported, mut existing) = (Vec::new(), Vec::new());
-        for object in &mut self.objects {
+        for object in self.objects.iter_mut().filter(|it| stages.contains(&it.stage)) {
             let Some(answer) = crate::attempt(rehearsal, &object.sql)? else { continue };
             let (label, reason) = (object.label.clone(), answer.message().to_owned());
             if ALREADY_EXISTS.contains(answer.code()) {
                 existing.push(label);
             } else if *answer.code() == SqlState::INSUFFICIENT_PRIVILEGE
+                && object.stage != Stage::Last
                 && (object.is_schema || object.relation.is_some())
             {
                 return Err(Error::Unfit(format!(
@@ -180,11 +198,7 @@ impl Schema {
                 object.is_omitted = true;
             }
         }
-        if !existing.is_empty() {
-            return Err(Error::AlreadyExists(existing));
-        }
-        unsupported.extend(check_bodies(rehearsal)?);
-        Ok(unsupported)
+        if existing.is_empty() { Ok(unsupported) } else { Err(Error::AlreadyExists(existing)) }
     }
 
     /// `relation` is the source's oid of a table or a sequence.

@@ -327,7 +327,7 @@ fn rehearse(
     differences.extend(access.carry(&mut rehearsal)?.differences);
     let (created, consent) = (CreatedRoles::new(), options.existing_roles);
     differences.warnings.extend(roles.protect(&created, consent, source, &mut rehearsal)?);
-    differences.unsupported.extend(schema.rehearse(&mut rehearsal)?);
+    differences.unsupported.extend(schema.rehearse(&mut rehearsal, |_| Ok(()))?);
     rehearsal.rollback()?;
     Ok(differences)
 }

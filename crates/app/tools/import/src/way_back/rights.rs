@@ -65,6 +65,16 @@ const LOANS: &str = "
          (VALUES ('CHECK OPTION', '^check_option='), ('CASCADED CHECK OPTION', '^check_option=cascaded')) guards(guard, pattern)
     WHERE relkind = 'v'";
 
+/// Each function and view that gives its users what its owner may read or do, and that owner.
+const LENDERS: &str = "
+    SELECT object, pg_get_userbyid(owner)::text FROM (
+        SELECT oid::regprocedure::text, proowner, tableoid, oid FROM pg_proc WHERE prosecdef AND prorettype <> 'trigger'::regtype
+        UNION ALL SELECT nspname || '.' || relname, relowner, c.tableoid, c.oid
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('v', 'm') AND NOT EXISTS (
+            SELECT FROM pg_options_to_table(reloptions) WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+    ) it(object, owner, class, id)
+    WHERE id >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e'))";
+
 /// Each role, what it may make later, and the privileges that those start with.
 const DEFAULT_PRIVILEGES: &str = "
     WITH kinds(letter, kind, usual) AS (
@@ -106,6 +116,7 @@ pub(super) fn only_on_postgres(
     let (theirs, ours) = (on_objects(postgres)?, on_objects(tidepool)?);
     let mut extra = of_owners(postgres, tidepool)?;
     extra.extend(surplus(&theirs, &ours));
+    extra.extend(on_dropped_lenders(postgres, &theirs, &ours)?);
     extra.extend(surplus(&by_default(postgres)?, &by_default(tidepool)?));
     extra.extend(surplus(&on_loan(postgres)?, &on_loan(tidepool)?));
     let is_shared = |table: &str| theirs.contains_key(table) && ours.contains_key(table);
@@ -181,7 +192,24 @@ fn by_name<T: FromSqlOwned>(client: &mut Client, sql: &str) -> Result<BTreeMap<S
     Ok(client.query(sql, &[])?.iter().map(|it| (it.get(0), it.get(1))).collect())
 }
 
-/// An object that only one side has gives nothing back.
+/// Unlike other objects that tidepool lacks, these lead to rows that it has.
+fn on_dropped_lenders(
+    postgres: &mut Client,
+    theirs: &RightsByObject,
+    ours: &RightsByObject,
+) -> Result<Vec<Right>, Error> {
+    let mut rights = Vec::new();
+    for (lender, owner) in by_name::<String>(postgres, LENDERS)? {
+        if !ours.contains_key(&lender) {
+            let columns = theirs.range(format!("{lender}.")..format!("{lender}/")).map(|it| it.1);
+            let held = theirs.get(&lender).into_iter().chain(columns).flatten();
+            rights.extend(held.filter(|it| it.0 != owner).cloned());
+        }
+    }
+    Ok(rights)
+}
+
+/// On the objects that both sides have.
 fn surplus(theirs: &RightsByObject, ours: &RightsByObject) -> impl Iterator<Item = Right> {
     theirs.iter().filter_map(|(object, rights)| Some(rights - ours.get(object)?)).flatten()
 }
