@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 866: 837 fixed, 9 refused, 7 left, 13 no bug.
+Of 867: 838 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -144,6 +144,7 @@ Of 866: 837 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
 | promise | [A standby took LISTEN, NOTIFY and any LOCK](standby-took-listen-and-lock.md) | fixed |
 | promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
+| promise | [Stores that were moved in an upgrade's stop lost their place](stores-moved-in-an-upgrade-lost-their-place.md) | fixed |
 | promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
 
 ## bulk

@@ -362,21 +362,39 @@ fn its_last_commit_is_not_hidden_by_a_clone_that_has_every_note() {
     succeed(&mut written.archive(original.tidepool(&["backup", "--to"])));
 }
 
-#[test]
-fn a_clone_that_it_has_given_new_addresses_does_not_get_the_place() {
-    let written = Written::named("69d893fa");
-    let clone = written.start("first");
+/// As if that release had run on the stores where they are now.
+fn at_home(written: &Written) -> Cluster {
+    let cluster = written.start("first");
     eventually("the map has the new addresses", || {
-        let operator = crate::archives::operator_of(&clone);
+        let operator = crate::archives::operator_of(&cluster);
         let map = tokio::runtime::Runtime::new().unwrap().block_on(operator.map()).unwrap();
         map.stores.iter().all(|it| operator.options().stores.contains(&it.address))
     });
     // That release kept no such file.
     for store in ["store0", "store1", "store2"] {
-        std::fs::remove_file(clone.dir().join(store).join("former-address")).unwrap();
+        std::fs::remove_file(cluster.dir().join(store).join("former-address")).unwrap();
     }
-    let refusal = fail(&mut written.archive(clone.tidepool(&["backup", "--to"])));
-    assert!(refusal.contains("runs on copies"), "{refusal}");
+    cluster
+}
+
+#[test]
+fn a_clone_that_it_has_given_new_addresses_does_not_get_the_place() {
+    let written = Written::named("69d893fa");
+    let clone = at_home(&written);
+    for _before_a_restart_and_after in 0..2 {
+        let refusal = fail(&mut written.archive(clone.tidepool(&["backup", "--to"])));
+        assert!(refusal.contains("runs on copies"), "{refusal}");
+        clone.down();
+        clone.up();
+    }
+}
+
+#[test]
+fn its_stores_keep_their_place_if_they_are_moved_in_the_upgrades_stop() {
+    let written = Written::named("69d893fa");
+    let cluster = at_home(&written);
+    crate::moved_stores::move_to_other_disks(&cluster);
+    succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
 }
 
 #[test]

@@ -23,10 +23,7 @@ fn expect_only_the_original_gets_its_place(original: &Cluster, clone: &Cluster) 
     }
 }
 
-#[test]
-fn stores_that_move_to_other_disks_in_a_full_stop_keep_their_place() {
-    let cluster = start("--nodes 1");
-    succeed(&mut backup(&cluster, &cluster));
+pub fn move_to_other_disks(cluster: &Cluster) {
     cluster.down();
     for store in STORES {
         let (old, new) = (cluster.dir().join(store), cluster.dir().join("new"));
@@ -35,6 +32,13 @@ fn stores_that_move_to_other_disks_in_a_full_stop_keep_their_place() {
         std::fs::rename(new, old).unwrap();
     }
     cluster.up();
+}
+
+#[test]
+fn stores_that_move_to_other_disks_in_a_full_stop_keep_their_place() {
+    let cluster = start("--nodes 1");
+    succeed(&mut backup(&cluster, &cluster));
+    move_to_other_disks(&cluster);
     succeed(&mut backup(&cluster, &cluster));
 }
 
