@@ -912,7 +912,6 @@ Of 867: 838 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A cold start on two bad disks served before a witness that was in service](cold-start-serves-before-its-witness.md) | fixed |
 | loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
-| loss | [The last release opened upgraded stores, and marked their disks as bad](last-release-wrecks-upgraded-stores.md) | fixed |
 | loss | [A witness that came late did not stop two bad disks](late-witness-goes-unheard.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
@@ -939,6 +938,7 @@ Of 867: 838 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Full stores stopped cleaning with a twentieth of their files still garbage](full-stores-keep-garbage.md) | fixed |
 | stop | [Full stores that lack more than their reserves hold can't boot](full-stores-lack-more-than-their-reserves.md) | fixed |
 | stop | [A store that had lost nothing could take its disk for an old one](good-disk-passed-for-old.md) | fixed |
+| stop | [The last release opened upgraded stores, and marked their disks as bad](last-release-wrecks-upgraded-stores.md) | fixed |
 | stop | [After two old disks, a late store's Raft log conflicted with the others'](late-witness-breaks-raft.md) | fixed |
 | stop | [A cluster of 180 stores kept no leader](many-stores-kept-no-leader.md) | fixed |
 | stop | [A store that was upgraded on a full disk could not tell a bad sector](no-witness-file-on-a-full-disk.md) | fixed |

@@ -1,8 +1,8 @@
 # The last release opened upgraded stores, and marked their disks as bad
 
-Area: stores. Kind: loss. Outcome: fixed.
+Area: stores. Kind: stop. Outcome: fixed.
 
-Found by an independent test of upgrades: `last_release_wrecks_upgraded_stores.py`. After one try at going back to `69d893fa`, this release stayed down too, and offered only a restore or `accept-loss`. No release had the bug.
+Found by an independent test of upgrades: `last_release_wrecks_upgraded_stores.py`. After one try at going back to `69d893fa`, this release stayed down too, and offered only a restore or `accept-loss`, which lost nothing in three runs. No release had the bug.
 
 **Cause.** [Saved trials](../saved-trials.md) are a new kind of record, but the directory's marker still said format 6. That release takes what it can't read for damage.
 
