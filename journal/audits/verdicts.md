@@ -287,7 +287,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | An old index or column that follows DateStyle | lookups fixed, and the check names it; duplicates and the dump open | `its_indexes_that_follow_the_styles_...`; `upgrade_leaves_old_definitions.py` |
 | A failed rebuild leaves a stale unique index in charge | open | `upgrade_leaves_old_definitions.py`. No fix was tried: 55000 would stop writes to sound tables again |
 | An upgraded view prints a call without its domain's cast | open | `upgrade_leaves_old_definitions.py`. Its text calls another overload. No step of the upgrade respells texts |
-| So does a new definition | fixed for views and bodies, open for tables' expressions and limited lengths | `a_dump_keeps_the_calls_that_a_domain_decides`; `restored_call_reaches_another_overload.py` |
+| So does a new definition | fixed, but open for checks, indexes, generated columns, and domains with a length or a collation | `a_dump_keeps_the_calls_that_a_domain_decides`; `restored_call_reaches_another_overload.py` |
 | A rebuild lacks a setting that only clients set | open | `upgrade_leaves_old_definitions.py`. The setting is stored nowhere, and a sound entry differs from the rebuild's just as a stale one does |
 | A volatile aggregate within an ORDER BY key is shared | fixed | `repeated-keys.txt` |
 | A literal for a domain's interval; COLLATE under a cast to a domain | fixed | `entering-a-domain.txt` |
@@ -314,7 +314,8 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Execute on a BINARY cursor gives binary | no bug | By reading: Describe names the same format, so no value is misread |
 | CALL that commits later in a pipeline | no bug | Seen: 2D000, which is the rule of PostgreSQL 18 |
 | SET between two fetches; gaps in `serial` | no bug | A STABLE function may keep its value for a statement, and a sequence may skip. A failed INSERT of 1,000 rows drew 256 for PostgreSQL's 2 |
-| Late failures in `release_output`; 57P03 after a commit in a demotion | not tried | By reading, a demotion takes the drain's path (`Server::refusal`), which `drains.rs` tests |
+| 57P03 after a commit in a demotion | not shown | On a demoted node, COMMIT, DEALLOCATE and asyncpg's reset all passed, and only the next payment got 57P03 |
+| A late failure's error after ReadyForQuery | not shown | By reading: `Connection::fail` makes any such error the connection's last word |
 | K46, the regression replay | fixed | Each excuse now allows one recorded answer, another order, or for oids and plans other rows in the same columns. The 83 under order, volatility, limits and failed indexes were read: one hid a repeated call in ROWS FROM (`unread-subqueries.txt`). Those about catalogs were recorded unread |
 | K46, isolation specs | no bug | The 11 whose outcomes differ were played again and read. Each difference is an error here, the outcome of arriving later, another plan or message, or a failure that waits for the commit. `updwctefail` gives what PostgreSQL gives without a wait |
 | K46, Rails and Django | not tried | |
@@ -324,7 +325,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | W11, a copied cluster's backup | not tried | |
 | The check lacks a role's `search_path` | fixed | `an_index_is_checked_with_its_owners_search_path` |
 | DDL with a pending check; SELECT INTO under EXECUTE | fixed | `ddl-before-deferred-checks.txt`, `rows-of-expressions.txt` |
-| K36 | open | `valid_statement_gets_another_error.py`; 92 and 113. No fix was tried |
+| K36 | open | `valid_statement_gets_another_error.py`; 92 and 113, also in a replay of 15.19 after the last fixes to the binder. No fix was tried |
 | Queries with effects, windows, grouping sets, views and functions | not shown | `no_rewrite_changes_an_answer_or_how_often_a_function_runs`, and 6,000 more. PostgreSQL is the only oracle; there is no switch for the rewrites |
 
 ## Stalls

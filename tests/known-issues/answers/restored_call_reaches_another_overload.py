@@ -1,6 +1,7 @@
 """After a dump is restored, a call may reach a later overload, if only a domain tells the two apart.
 
-Views and function bodies are safe, unless the domain has a length or a collation. A table's own expressions are not.
+That is so in checks, indexes and generated columns, and anywhere if the domain has a length or a collation.
+In a policy or a trigger it is so too, if the later overload is the one for the domain.
 
 Cause: the text of such a call has no cast to the domain (`type_names` in ddl/src/settle.rs, and `casts_of_argument`).
 
@@ -20,8 +21,9 @@ def run(base, definition, statement):
         same("the function that was called", restored(cluster).one(statement), "code")
 
 
-def in_a_default():
-    run("varchar", "create table t (it text default kind('EUR'))", "insert into t default values returning it")
+def in_a_generated_column():
+    table = "create table t (it text generated always as (kind('EUR')) stored)"
+    run("varchar", table, "insert into t default values returning it")
 
 
 def of_a_limited_length():
@@ -32,4 +34,4 @@ def control():
     run("varchar", "create view v as select kind('EUR')", "table v")
 
 
-main(in_a_default, of_a_limited_length, control)
+main(in_a_generated_column, of_a_limited_length, control)

@@ -25,6 +25,8 @@ const MAX_TOKENS: usize = 100_000;
 #[derive(Clone, Copy)]
 pub enum Form {
     Expression,
+    /// An expression whose text ATTACH PARTITION compares with others, which an earlier release may have written.
+    Compared,
     Statement,
 }
 
@@ -73,7 +75,7 @@ impl Ddl<'_> {
         let text = text::apply(written, edits);
         let qualify = text::qualifier(&catalog, &self.path);
         let text = match form {
-            Form::Expression => text::edit_expression(&text, qualify)?,
+            Form::Expression | Form::Compared => text::edit_expression(&text, qualify)?,
             Form::Statement => text::edit_query(&text, qualify)?,
         };
 
@@ -190,9 +192,9 @@ fn call_edits(
     }
 }
 
-/// A table's expressions get no casts for domains: ATTACH PARTITION compares their texts with those that earlier releases wrote.
+/// Earlier releases wrote no casts for domains.
 fn type_names(catalog: &Catalog, casts: &ArgumentCasts, form: Form) -> Vec<String> {
-    let tells_domains = matches!(form, Form::Statement);
+    let tells_domains = !matches!(form, Form::Compared);
     let to_base = casts.to_base.as_ref().filter(|_| tells_domains);
     let to_type = casts.to_type.as_ref().or(to_base).map(|it| catalog.full_type_name(it));
     let domain = casts.to_domain.filter(|_| tells_domains).and_then(|id| catalog.domain(id));

@@ -165,10 +165,16 @@ fn a_dump_keeps_the_calls_that_a_domain_decides() {
             CREATE FUNCTION kind(eur) RETURNS text RETURN 'eur';
             CREATE VIEW called AS SELECT kind(n) AS of_base, kind(1) AS of_number, kind('1') AS of_string FROM t;
             CREATE FUNCTION caller() RETURNS text RETURN kind(1.5); CREATE VIEW through AS SELECT caller();
+            ALTER TABLE t ADD made text DEFAULT kind('1'); CREATE POLICY p ON t USING (kind(n) = 'eur');
             CREATE FUNCTION kind(float8) RETURNS text RETURN 'float'; ALTER DOMAIN eur RENAME TO euro",
         );
     });
     assert!(faults.is_empty(), "{}", faults.join("\n"));
+    let copy = &mut cluster.config(0).dbname("calls_copy").connect(NoTls).unwrap();
+    let under_the_policy =
+        "ALTER TABLE own.t ENABLE ROW LEVEL SECURITY; GRANT ALL ON own.t TO PUBLIC;
+        CREATE ROLE clerk; SET ROLE clerk; INSERT INTO own.t VALUES (2, 2) RETURNING made";
+    assert_eq!(rows(copy, under_the_policy), ["eur"]);
 }
 
 #[test]

@@ -25,6 +25,7 @@ use tidepool_types::{Result, Type, bail, sql_error};
 
 use crate::context::Ddl;
 use crate::printing::{MAX_PRINTED_BYTES, Printer};
+use crate::settle::Form;
 use crate::syntax::strings;
 use crate::text::{self, Kind};
 
@@ -71,7 +72,13 @@ impl Ddl<'_> {
             Ok(bind(&tidepool_query::parse_expression(text)?, trial)?.resolution().clone())
         };
         let written = tidepool_query::deparse_expression(node)?;
-        let mut stored = self.settle(&written, crate::settle::Form::Expression, resolve).await?;
+        let form = match purpose {
+            Purpose::Default | Purpose::Trigger | Purpose::Policy => Form::Expression,
+            Purpose::Check | Purpose::Index | Purpose::Generated | Purpose::Transform => {
+                Form::Compared
+            }
+        };
+        let mut stored = self.settle(&written, form, resolve).await?;
         let has_subquery = purpose == Purpose::Policy && stored.contains("SELECT");
         stored.text =
             text::edit_expression(&stored, |mention| match (mention.kind, &mention.parts[..]) {
