@@ -263,7 +263,8 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Item | Verdict | Evidence |
 |---|---|---|
 | Each migration against each use | not shown | `migration_pairs`, all 2,550 pairs in both orders. In 15 an older snapshot found a truncated or replaced table empty, as PostgreSQL documents. No cursors, dumps or second migrations among the uses |
-| An older snapshot's upsert gets 40001 after REINDEX; a temporary view after ATTACH; a foreign key dropped and added | open | `needless_errors_around_a_migration.py` |
+| An older snapshot's upsert gets 40001 after REINDEX | fixed | `racing/upsert-after-reindex.txt` |
+| A temporary view after ATTACH; a foreign key dropped and added | open | `needless_errors_around_a_migration.py` |
 | ATTACH with an incomplete ONLY index makes the root's constraint invalid | not shown | Three levels of partitions: the root's index stayed valid, and a duplicate got 23505 |
 | DROP SCHEMA fails after LIKE lost a function | not tried | LIKE no longer loses it |
 | An uncommitted view keeps an index's old name | fixed | `beside_ddl::a_view_that_is_not_yet_committed_…` |

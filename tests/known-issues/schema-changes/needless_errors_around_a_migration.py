@@ -1,9 +1,9 @@
-"""A few statements around a migration get an error that PostgreSQL does not give.
+"""Two statements around a migration get an error that PostgreSQL does not give.
 
-Causes: a rebuilt index's entries all look new to `find_conflict`. `rearrange` sees only its own connection's views.
+Causes: `rearrange` sees only its own connection's views.
 Dropping a foreign key does not lock the parent.
 
-Should: all succeed.
+Should: both succeed.
 """
 
 import time
@@ -19,15 +19,6 @@ def run(steps):
             create table whole (id int) partition by list (id);
             create table part (spare int, id int); alter table part drop spare""")
         same("the error", steps(one, other)[-1].state, None)
-
-
-def upsert_after_reindex():
-    def steps(one, other):
-        one.ok("begin isolation level repeatable read; select")
-        other.ok("reindex table t")
-        return one.query("insert into t values (2, 1) on conflict (code) do nothing")
-
-    run(steps)
 
 
 def temporary_view_after_attach():
@@ -54,4 +45,4 @@ def control():
     run(lambda one, _: one.query("table t"))
 
 
-main(upsert_after_reindex, temporary_view_after_attach, foreign_key_added_again, control)
+main(temporary_view_after_attach, foreign_key_added_again, control)

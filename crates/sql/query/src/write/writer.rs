@@ -282,10 +282,19 @@ impl TableWriter {
             };
             let conflict = match (&found.row, arbiter) {
                 (None, _) => None,
-                (Some(_), _) if found.changed => return Err(EngineError::ConcurrentUpdate.into()),
+                (Some(_), None) if found.changed => {
+                    return Err(EngineError::ConcurrentUpdate.into());
+                }
                 (Some(_), None) => Some(at.key.clone()),
                 (Some(entry), Some(_)) => Some(Index::table_key_of(&at.key, entry)?.into()),
             };
+            // An entry is also new if its index was rebuilt. If the snapshot has its row, that one's lock will tell.
+            if let Some(key) = conflict.as_ref().filter(|_| found.changed) {
+                let holder = RowKey { tree: self.layout.table.tree, key: key.clone() };
+                if Box::pin(transaction.view().get(&holder)).await?.is_none() {
+                    return Err(EngineError::ConcurrentUpdate.into());
+                }
+            }
             locked.push((at, found.lock));
             if let Some(key) = conflict {
                 // An update locks a row before its entries, so these must go before the row's lock
