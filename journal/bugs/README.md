@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 867: 838 fixed, 9 refused, 7 left, 13 no bug.
+Of 868: 839 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -636,6 +636,7 @@ Of 867: 838 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [After an upgrade, logins waited for a prepared transaction that no one could finish](upgrade-waits-for-a-table-that-an-index-reads.md) | fixed |
 | promise | [One who held a table deadlocked with its waiter, if it took a stronger lock](holder-of-a-table-deadlocks-with-its-waiter.md) | fixed |
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
+| promise | [An upsert under an older snapshot got 40001 after REINDEX](upsert-fails-after-reindex.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
 
 ## snapshots

@@ -8,9 +8,12 @@ A foreign key's check had the same mistake: it gave 23503 for a parent that its 
 **Cause.** Above READ COMMITTED, a lock by the primary key stood in for the read. But a key share passes a writer that is not yet being logged, and that one
 may have a timestamp below the snapshot already. A SERIALIZABLE writer is in that state for as long as it checks its reads.
 
-**Fix.** FOR KEY SHARE reads its row at the snapshot first (`lock_one.rs`), and a key share that finds no row asks the snapshot (`View::lock`).
+**Fix.** FOR KEY SHARE shows what a read at the snapshot finds, unless the lock has brought a newer row (`keep_to_snapshot`), and a key share that finds no row asks the snapshot (`View::lock`).
 Making the lock wait for such writers was the other way. But a read also keeps a later claim from using an early timestamp, and a lock would have had to learn that too.
+
+A first fix mended only the lookup by a primary key, on the wrong guess that any scan has read its rows. A scan of an index may read only the entries, also under READ COMMITTED.
+`key_share_by_an_index_reads_before_its_snapshot.py` showed that.
 
 **Test.** `kept_locks::a_key_share_finds_all_commits_of_its_snapshot` in the cluster tests.
 
-**Cost.** Above READ COMMITTED, one more round trip for FOR KEY SHARE by a primary key, and for a missing parent.
+**Cost.** One more round trip for each row of a FOR KEY SHARE that has a snapshot, and above READ COMMITTED for a missing parent.

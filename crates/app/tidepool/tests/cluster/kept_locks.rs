@@ -133,28 +133,38 @@ fn a_taker_that_fetches_in_parts_gets_no_row_from_after_its_beginning() {
 fn a_key_share_finds_all_commits_of_its_snapshot() {
     let cluster = start("--nodes 2 --threads 1");
     let [mut payer, mut reader] = [0, 1].map(|node| cluster.connect(node));
-    let schema = "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0);
+    let schema = "CREATE TABLE counter (id int PRIMARY KEY, n int, code int UNIQUE); INSERT INTO counter VALUES (1, 0, 1);
         CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int REFERENCES parents);
         CREATE TABLE limits AS SELECT repeat('x', 200) FROM generate_series(1, 3000)";
     payer.batch_execute(schema).unwrap();
     let pay = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM limits;
         UPDATE counter SET n = n + 1 WHERE id = 1; INSERT INTO parents SELECT n FROM counter; COMMIT";
-    let checks = [
-        "DO $$ DECLARE seen int; BEGIN
-            SELECT n INTO seen FROM counter WHERE id = 1 FOR KEY SHARE;
-            ASSERT seen = (SELECT count(*) FROM parents), 'an old row';
-        END $$",
-        "DO $$ BEGIN
+    let by_key = |key| {
+        format!(
+            "DO $$ DECLARE seen int; BEGIN
+                SELECT n INTO seen FROM counter WHERE {key} = 1 FOR KEY SHARE;
+                ASSERT seen = (SELECT count(*) FROM parents), 'an old row';
+            END $$"
+        )
+    };
+    let in_one_statement = "DO $$ BEGIN
+        ASSERT (SELECT n = (SELECT count(*) FROM parents) FROM counter WHERE code = 1 FOR KEY SHARE), 'a torn row';
+    END $$";
+    let by_a_child = "DO $$ BEGIN
             INSERT INTO children VALUES (#);
         EXCEPTION WHEN foreign_key_violation THEN
             ASSERT NOT EXISTS (SELECT FROM parents WHERE id = #), 'a missed parent';
-        END $$",
-    ];
-    for check in checks {
+        END $$";
+    for (level, check) in [
+        ("REPEATABLE READ", by_key("id").as_str()),
+        ("REPEATABLE READ", &by_key("code")),
+        ("REPEATABLE READ", by_a_child),
+        ("READ COMMITTED", in_one_statement),
+    ] {
         let next = "SELECT n + 1 FROM counter";
         for _ in 0..40 {
             let check = check.replace('#', &tidepool_testbed::rows(&mut reader, next)[0]);
-            let check = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {check}; ROLLBACK");
+            let check = format!("BEGIN ISOLATION LEVEL {level}; {check}; ROLLBACK");
             std::thread::scope(|scope| {
                 let paying = scope.spawn(|| payer.batch_execute(pay).unwrap());
                 while !paying.is_finished() {

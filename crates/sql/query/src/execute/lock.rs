@@ -463,8 +463,15 @@ pub async fn keep_to_snapshot(
     table: &Table,
     view: &View,
 ) -> Result<()> {
-    let newer = view.newer_version(at).filter(|_| locked.row.is_some());
-    let Some(newest) = &newer.and_then(|it| it.row) else { return Ok(()) };
+    let Some(newer) = view.newer_version(at) else {
+        // The lock may have passed a writer whose commit turns out to be in the snapshot. Only a read waits for that.
+        let may_be_older = view.transaction().lock_held(at) == Some(LockMode::KeyShare);
+        if may_be_older && view.has_snapshot() && !locked.rewritten {
+            locked.row = view.get(at).await?;
+        }
+        return Ok(());
+    };
+    let Some(newest) = &newer.row.filter(|_| locked.row.is_some()) else { return Ok(()) };
     let Some(seen) = view.get(at).await? else { return Ok(()) };
     let (mut old, mut new) = (Vec::new(), Vec::new());
     table.decode_row(&seen, &mut old)?;

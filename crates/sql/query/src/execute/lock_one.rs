@@ -17,11 +17,9 @@ use crate::Host;
 use crate::evaluate::Inputs;
 use crate::node::{Lock, Node, OnlyRow};
 
-fn may_skip_reading(row: &OnlyRow, mode: LockMode, run: &Run<'_>) -> bool {
+fn may_skip_reading(row: &OnlyRow, run: &Run<'_>) -> bool {
     let is_read_committed = run.view().transaction().isolation() == Isolation::ReadCommitted;
-    // A key share passes the row's writer, whose commit may yet turn out to be in the snapshot. Only a read waits for that.
-    let tells_of_snapshot = row.index.is_none() && row.is_alone && mode != LockMode::KeyShare;
-    !run.shares_view && (is_read_committed || tells_of_snapshot)
+    !run.shares_view && (is_read_committed || row.index.is_none() && row.is_alone)
 }
 
 /// Above READ COMMITTED a lock fails if the row has changed, which must not matter to a statement that doesn't
@@ -250,7 +248,7 @@ impl<'p> LockOne<'p> {
 impl<'p> Operator<'p> for LockOne<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
         self.stage = Stage::Due;
-        if !may_skip_reading(self.row, self.lock.targets[0].mode, run) {
+        if !may_skip_reading(self.row, run) {
             self.go_the_ordinary_way(run);
         }
     }
