@@ -337,14 +337,15 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 |---|---|---|
 | K19, a lasting collapse after a pause | fixed | `cluster/ddl_beside_queues.rs`. [The simulator and the audit](../rates-after-faults.md) now demand the rate, and the simulator catches it when it is planted |
 | K20, half the rate with 3 TB after a store's loss | not tried | It needs many machines, and stays a known issue |
-| K21, no answers on starved cores | fixed in part | Two unbounded waits that fit it: `a_forwarded_commit_waits_no_longer…` and `waiters_share_only_a_lack_of_answers…`. The three campaigns were not run again, so it stays a known issue |
+| K21, no answers on starved cores | fixed in part | Two unbounded waits that fit it: `a_forwarded_commit_waits_no_longer…` and `waiters_share_only_a_lack_of_answers…`. The three campaigns were not run again, so it stays a known issue. A small one beside 12 busy loops on its four cores, starved 47 to 76% of the time, kept every promise, and its longest wait was 3.3 s |
 | K22, 96 nodes and one sequence | not tried | It needs many machines. The larger stock is still taken back, and it stays a known issue |
 | K23, a lost page of an unread index | fixed in part | `an_entry_for_a_leaf_that_cannot_be_read…`. Open: a page that is lost after it was read (`stalls/replay_waits_for_a_lost_page.py`). No fix was built. To skip the write would lose a commit, so such writes need a home outside the logs, which is a new format |
 | K27, evictions without a fault | not tried | It was seen on many machines, and stays a known issue. One cause is fixed: `an_entry_that_is_slow_to_commit_ends_only_the_lease_that_it_is_about` |
-| K30, `workload history` hangs | fixed | `a_silent_server_is_probed`. The cause is likely, and was not shown on many machines |
-| K31 and K32, starvation at hot rows | not tried | They need 12 and 24 busy nodes, and stay a known issue |
-| K33, the feed and a standby fall behind | open | Plain speed, and a known issue. No test |
-| K34, long waits at 3 TB | not tried | It needs many machines |
+| K30, `workload history` hangs | fixed | `a_silent_server_is_probed`. With all packets dropped, a waiting `workload load` gave its connection up and called again. That this was the hang on many machines is only likely |
+| K31, deferred increments time out | not shown | 720 interactive clients on 12 nodes and four cores, for 30 s. The audit was right, but the longest wait grew to 6.2 s, with a median of 0.07 s. So it stays a known issue |
+| K32, 100 failed tries under REPEATABLE READ | not tried | It needs 24 busy nodes, and stays a known issue |
+| K33, the feed and a standby fall behind | open | Plain speed, and a known issue. Whether the reported lag is true then was not tried |
+| K34, long waits after a death | open | Just after a large UPDATE, a tester saw 2.0 to 2.3 s (`stalls/death_after_large_writes.py`). We saw 1.6 s, and 1.9 s on `69d893fa`. It is the replay's speed. The cases at 3 TB were not tried |
 | K35, no timeout ends a commit | fixed | `slow_logs.rs` of the node's scenarios |
 | K39, a late timeout | not shown | A timeout of 1 s ended a literal of two million timestamps after 1.2 s. A view with 120,000 items gets 54000 after 1.3 s |
 | K47, a test fails beside one starved node | not tried | The record does not name the test. By it, the node was rightly demoted |
@@ -355,7 +356,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | W5, a frozen node's clients believe that they hold advisory locks | no fix is possible | A frozen process can tell no one, and the others must go on. PostgreSQL's clients are no better off after a failover. For a node that runs it is fixed: `the_holder_of_an_advisory_lock_is_cut_off…` |
 | A paused machine serves old reads | fixed in part | [Once its time of day is set right](../bugs/lease-ignored-the-time-of-day.md). Open before that: `stalls/paused_machine_serves_stale_reads.py` |
 | Logins queue behind an upgrade's step | fixed | `logins_that_queue_for_a_blocked_step…` |
-| A superuser's login in a storm | fixed in part | None is dropped. Open: one may take over 12 s (`stalls/login_storm_cuts_off_the_superuser.py`). A release build passed it twice in two |
+| A superuser's login in a storm | fixed in part | None is dropped. Open: one may take over 12 s (`stalls/login_storm_cuts_off_the_superuser.py`). A release build passed it twice, and then took 7 to 15 s on two busy cores. No fix was built: the logins share one queue, so a superuser's would need to be told apart before it has proved who it is |
 | Fresh bounds for each waiter at sequences, the catalog and the inbox | fixed | `waiters_share_only_a_lack_of_answers…` |
 | `Work::Closing` has no bound | fixed | `a_closer_waits_for_those_inside_but_not_for_ever…` |
 | A cancelled wait for a second advisory lock costs the first | fixed | It showed on real processes. The session now ends in that answer: `a_cancel_does_not_hide_the_loss_of_advisory_locks` |
