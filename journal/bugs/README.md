@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 868: 839 fixed, 9 refused, 7 left, 13 no bug.
+Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -711,6 +711,7 @@ Of 868: 839 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [After an upgrade, each login in turn waited a second for a prepared transaction](logins-queued-behind-an-upgrades-step.md) | fixed |
 | stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |
 | stop | [A node whose path passed only small packets was never evicted](node-passes-only-small-frames.md) | fixed |
+| stop | [A few waiters made a convoy at a busy payer's row](one-waiter-slows-every-chain.md) | fixed |
 | stop | [An OR of two long ANDs was planned past any timeout](or-of-long-ands-was-planned-without-end.md) | fixed |
 | stop | [Under overload, reports starved logins and commits](reports-starve-logins-and-commits.md) | fixed |
 | stop | [Sessions waited out the bound for the catalog one after another](sessions-wait-for-the-catalog-in-turn.md) | fixed |

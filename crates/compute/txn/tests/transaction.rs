@@ -7,8 +7,8 @@ use std::task::{Context, Poll, Waker};
 
 use tidepool_base::{Amount, Edit, Field, Guard, Increment, KeyRange, Row, TreeId};
 use tidepool_txn::{
-    EngineError, Increments, Isolation, LockMode, MemoryEngine, RowKey, TableLock, TableLockMode,
-    Transaction, View, WaitPolicy,
+    DrawingHabit, Engine, EngineError, Increments, Isolation, LockMode, MemoryEngine, Request,
+    RowKey, SequenceCall, TableLock, TableLockMode, Transaction, Values, View, WaitPolicy,
 };
 
 const TREE: TreeId = TreeId(2000);
@@ -224,6 +224,43 @@ fn a_forecast_is_withdrawn_if_ddl_has_come_during_its_wait() {
         now(waiter.make_final()).unwrap();
         assert_eq!(engine.requests() - before, u64::from(!has_ddl));
     }
+}
+
+/// Without that promise each follower on a hot row draws only after its predecessor's commit, and a convoy forms.
+#[test]
+fn a_waiter_does_not_keep_later_transactions_from_promising_their_last_draw() {
+    let (engine, sequence, habit) = (bank(), TreeId(3000), Rc::new(DrawingHabit::default()));
+    let empty = now(begin(&engine).draw(sequence)).unwrap();
+    let stock = SequenceCall::Stock(empty.generation, 0, Values { next: 1, step: 1, count: 32 });
+    let stocker = engine.begin().unwrap();
+    engine.submit(stocker, Request::Sequence(sequence, stock));
+    now(std::future::poll_fn(|context| engine.poll_reply(stocker, context))).unwrap();
+    let payment = || {
+        let payment = speculating(&engine);
+        payment.share_habit(&habit);
+        payment
+    };
+    // Only a promise is left to be withdrawn.
+    let promises = || {
+        let payment = payment();
+        assert_eq!(now(payment.draw(sequence)).unwrap().values.count, 1);
+        payment.take_drawn(sequence).unwrap();
+        let before = engine.requests();
+        now(payment.make_final()).unwrap();
+        engine.requests() > before
+    };
+    assert!(!promises(), "the first has yet to learn how many draws there are");
+
+    let (holder, waiter) = (begin(&engine), payment());
+    now(update(&holder, 1, 1)).unwrap();
+    let mut waiting = pin!(update(&waiter, 1, 1));
+    assert_eq!(attempt(waiting.as_mut()), None);
+    now(holder.commit()).unwrap();
+    now(waiting).unwrap();
+    now(waiter.draw(sequence)).unwrap();
+    assert!(now(waiter.insert(&key(3), row(0))).unwrap());
+    now(waiter.commit()).unwrap();
+    assert!(promises());
 }
 
 #[test]

@@ -115,6 +115,12 @@ impl Draws {
         self.used.clear();
     }
 
+    /// For one that assumes nothing more, and so makes requests that the others don't. If those taught the habit
+    /// that no draw is the last, the next transactions would hold up their rows' chains, and more would wait.
+    pub fn leave_habit(&mut self) {
+        self.habit = None;
+    }
+
     pub fn has_spare_values(&self) -> bool {
         self.spare.iter().any(|(run, _)| run.values.count > 0)
     }

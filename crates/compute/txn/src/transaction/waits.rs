@@ -80,7 +80,10 @@ impl Transaction {
                 || attempt.waits.joins_crowd
                 || attempt.premises.is_following
                 || attempt.staging.is_staged();
-            attempt.waits.has_waited |= !is_in_chain;
+            if !is_in_chain {
+                attempt.waits.has_waited = true;
+                attempt.draws.leave_habit();
+            }
         }
     }
 }
