@@ -158,7 +158,8 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Two publications, of a root and its partition | no bug | The subscriber copies the partition twice, and stops at a duplicate key. It does the same with PostgreSQL 15 as the publisher |
 | Feed: a slow replay of a wide hot row; bulk writes behind a stalled capture | not tried | A followed row of over 4 kB is no longer incremented. No way was found to stall only the capture |
 | The feed's leads on inlining, function calls and generated partitions | one is open | `ON CONFLICT ... WHERE f(a)` still gets 42P10: `statements/valid_statement_gets_another_error.py`. `GROUP BY f(a)` gives 42803 now. Whether a function in FROM is called for no rows depends on the plan. A partition's own generation expression gets 42804. A function that calls itself was not tried |
-| Unfinished work through two copies | added; it failed in one of six runs, not traced | `unfinished_work`: 8 kinds, 3 fates, 4 chains, rows and locks. It checks the collector's list, and does not wait for the collector |
+| Unfinished work through two copies | added | `unfinished_work`: 8 kinds, 3 fates, 4 chains, rows and locks. It checks the collector's list, and does not wait for the collector |
+| That test, `copies::a_restore_and_a_promoted_standby…` and the two of evictions in `gaps` each failed once under load | not shown | They passed 70, 20 and twice 47 runs at loads of up to 300. With processes stopped at random for up to 3 s, all four fail, since none expects a lost lease or a silent store. One such run began a new folder, when its only witness was away for 30 s. None showed a wrong row. 300 random pauses of both nodes broke no archive |
 
 ## Moving
 
