@@ -7,6 +7,7 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_query::Host;
 use tidepool_query::Reading;
+use tidepool_query::ast::FetchDirection;
 use tidepool_types::{Context, Oid, Result, Type, Value, bail};
 
 use crate::block::Phase;
@@ -276,6 +277,9 @@ impl Session {
                 self.block.refuse_in_failure()?;
                 return Ok(Outcome::Complete(Tag { rows: tag.rows.and(Some(0)), ..tag.clone() }));
             }
+            State::Finished(prepared, None) if prepared.parsed.node.is_none() => {
+                return Ok(Outcome::Empty);
+            }
             State::Finished(_, None) | State::Failed(..) => {
                 self.request.note_misuse();
                 self.block.refuse_in_failure()?;
@@ -309,8 +313,7 @@ impl Session {
         sink: &mut Sink<'_>,
     ) -> Result<Outcome> {
         let count = max_rows.map_or(i64::MAX, |rows| rows as i64);
-        let movement =
-            Movement { direction: tidepool_query::ast::FetchDirection::FetchForward, count };
+        let movement = Movement { direction: FetchDirection::FetchForward, count };
         let is_sequel = cursor.has_moved();
         let rows = cursor.fetch(self, movement, sink).await?;
         self.sample_rows(&cursor.prepared, rows, is_sequel);
@@ -359,6 +362,14 @@ impl Session {
                 cursor.fetch(self, movement, &mut sink).await
             }
             (State::Open(cursor), sink) => cursor.fetch(self, movement, sink).await,
+            (State::Finished(prepared, Some(_)), sink)
+                if let Some(columns) = &prepared.columns
+                    && movement.direction == FetchDirection::FetchForward
+                    && movement.count >= 0 =>
+            {
+                self.start_rows(sink, columns);
+                Ok(0)
+            }
             _ => bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run"),
         }
     }

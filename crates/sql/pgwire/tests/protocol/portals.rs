@@ -166,6 +166,34 @@ fn running_a_reset_twice_is_an_ordinary_error() {
 }
 
 #[test]
+fn an_empty_portal_may_run_again() {
+    on_both(|connect| {
+        let mut client = connect();
+        let once = client.extended("").sync().lines();
+        let twice = client.extended("").execute("", 0).sync().lines();
+        assert_eq!(twice, [&once[..], &once[..]].concat());
+    });
+}
+
+#[test]
+fn a_fetch_finds_nothing_in_a_portal_that_ran_to_its_end() {
+    on_both(|connect| {
+        let mut client = connect();
+        run(&mut client, "CREATE TABLE t (id int)");
+        for sql in ["SELECT 1", "INSERT INTO t VALUES (1) RETURNING id"] {
+            open(&mut client, "BEGIN", sql, &[]);
+            assert_eq!(client.execute("c", 0).sync().lines()[0], "(1)");
+            assert_eq!(client.query("FETCH c; MOVE ALL c").lines(), ["FETCH 0", "MOVE 0"]);
+            assert_eq!(client.extended("FETCH 5 c").sync().lines(), ["FETCH 0"]);
+            run(&mut client, "ROLLBACK");
+        }
+        open(&mut client, "BEGIN", "SELECT 1", &[]);
+        assert_eq!(client.execute("c", 0).sync().lines()[0], "(1)");
+        assert!(client.query("FETCH PRIOR c").lines()[0].starts_with("ERROR 55000"));
+    });
+}
+
+#[test]
 fn any_portal_with_rows_may_be_asked_for_more() {
     let server = TestServer::start();
     let mut client = server.connect();
