@@ -200,6 +200,27 @@ impl Ddl<'_> {
         self.add_stored_check(id, name, expression, validate).await
     }
 
+    /// Whether a new table declares a check that it inherits. Each of `inherited` may be declared once.
+    pub(super) async fn merges_check(
+        &mut self,
+        table: &Table,
+        written: &ast::Constraint,
+        inherited: &mut Vec<&Check>,
+    ) -> Result<bool> {
+        let is_plain = written.contype() == ConstrType::ConstrCheck
+            && written.is_enforced
+            && !written.is_no_inherit;
+        let at = inherited.iter().position(|it| is_plain && it.name == written.conname);
+        let (Some(at), Some(node)) = (at, inner(&written.raw_expr)) else { return Ok(false) };
+        let (_, expression) =
+            self.admit_expression(table, node, Purpose::Check, Some(&Type::Bool)).await?;
+        let Check { name, expression: same, .. } = inherited.remove(at);
+        if expression == *same {
+            self.notify(format!("merging constraint \"{name}\" with inherited definition"));
+        }
+        Ok(expression == *same)
+    }
+
     pub(super) async fn add_stored_check(
         &mut self,
         id: ObjectId,

@@ -87,8 +87,11 @@ impl Ddl<'_> {
         // A foreign key may refer to a key that LIKE brings.
         let (foreign, own): (Vec<_>, Vec<_>) =
             constraints.iter().partition(|it| it.contype() == ConstrType::ConstrForeign);
+        let mut inherited = Vec::from_iter(&before.checks);
         for constraint in own {
-            if !self.repeats_key(id, constraint)? {
+            if !self.repeats_key(id, constraint)?
+                && !self.merges_check(&before, constraint, &mut inherited).await?
+            {
                 self.add_constraint(id, constraint).await?;
             }
         }
