@@ -118,11 +118,16 @@ impl Ddl<'_> {
         self.pass_down(&before, false).await
     }
 
-    /// `None` for the table's owner. A note can only name a role whose rights its writer has.
+    /// `None` for the table's owner. No one gains by a note: it can't give more than its writer's rights.
     fn author_of_trigger(&self, table: &Table, statement: &str) -> Option<ObjectId> {
         let catalog = self.catalog();
-        let noted = catalog.author_noted_in(statement).filter(|&it| catalog.acts_as(self.role, it));
-        noted.or((!catalog.acts_as(self.role, table.access.owner)).then_some(self.role))
+        match catalog.author_noted_in(statement) {
+            Some(noted) if catalog.acts_as(self.role, noted) => Some(noted),
+            _ if !catalog.acts_as(self.role, table.access.owner) => Some(self.role),
+            // The owner restores another's trigger, which must not get the owner's rights.
+            Some(_) => Some(ObjectId::EVERYONE),
+            None => None,
+        }
     }
 
     async fn trigger_function(&self, name: Name<'_>) -> Result<ObjectId> {

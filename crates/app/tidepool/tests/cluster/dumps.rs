@@ -155,6 +155,23 @@ fn a_dump_keeps_the_makers_of_triggers() {
     assert_eq!(rows(copy, roles), ["tidepool", "*/ app", "*/ app", "nobody"]);
 }
 
+/// So a dump is restored with `--use-set-session-authorization`.
+#[test]
+fn a_trigger_that_an_owner_restores_does_not_become_its_own() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    rows(
+        client,
+        "CREATE ROLE owner; CREATE ROLE maker; CREATE TABLE t (it int); CREATE TABLE secret (it int);
+        ALTER TABLE t OWNER TO owner; ALTER TABLE secret OWNER TO owner;
+        CREATE FUNCTION peek() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.it := (TABLE public.secret); RETURN new; END';
+        SET SESSION AUTHORIZATION owner;
+        CREATE TRIGGER peek BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION peek() /* tidepool: made by maker */;
+        RESET SESSION AUTHORIZATION; INSERT INTO t DEFAULT VALUES; SET tidepool.confine_code = on",
+    );
+    assert_eq!(tidepool_testbed::sqlstate(client, "INSERT INTO t DEFAULT VALUES"), "42501");
+}
+
 #[test]
 fn a_dump_keeps_the_calls_that_a_domain_decides() {
     let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
