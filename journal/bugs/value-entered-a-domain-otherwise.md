@@ -7,8 +7,9 @@ And `(s COLLATE "de-x-icu")::d` took the domain's collation.
 
 **Cause.** The literal was read as a plain interval, and then cut. A cast to a domain always gave that domain's collation.
 
-**Fix.** The literal is read as the domain's base. A COLLATE right under a cast stays in force.
+**Fix.** The literal is read as the domain's base. So is a parameter whose type comes from the domain, and a new function's default: an independent test of this fix found those two (`interval_domain_still_gives_zero.py`).
+A COLLATE right under a cast stays in force, so [an upgrade rebuilds such indexes](upgraded-index-over-a-collated-cast.md).
 
-**Cost.** None. A definition that is already stored has its literal as `'3'::interval`, and keeps the zero.
+**Cost.** None. A definition that is already stored has its literal as `'3'::interval`, and keeps the zero. So does an old function's default.
 
 **Test.** The scenario `entering-a-domain.txt`.

@@ -78,7 +78,7 @@ impl Catalog {
     }
 
     fn first_doubt_about(&self, table: &Table, index: &Index) -> Option<Doubt> {
-        if index.texts().any(|text| self.reaches_changed_function(table, text)) {
+        if index.texts().any(|text| self.may_answer_otherwise(table, text)) {
             return Some(Doubt::Untried);
         }
         // Most of these are sound, and a rebuild under other settings than their writers' would spoil them.
@@ -130,7 +130,7 @@ impl Catalog {
     /// Whether such a release may have put its rows in other partitions than this one would.
     pub fn key_has_old_calls(&self, table: &Table) -> bool {
         table.partitioning.iter().flat_map(|it| &it.key).any(|part| {
-            matches!(&part.source, IndexSource::Expression(text) if self.reaches_changed_function(table, text) || self.reaches_mended_sql(text))
+            matches!(&part.source, IndexSource::Expression(text) if self.may_answer_otherwise(table, text) || self.reaches_mended_sql(text))
         })
     }
 
@@ -152,6 +152,24 @@ impl Catalog {
             }
         }
         false
+    }
+
+    fn may_answer_otherwise(&self, table: &Table, text: &StoredSql) -> bool {
+        self.reaches_changed_function(table, text) || self.may_cast_over_collate(text)
+    }
+
+    /// Such a release gave `(s COLLATE x)::d` the domain's collation.
+    fn may_cast_over_collate(&self, text: &StoredSql) -> bool {
+        let collates = |text: &str| words_of(&text.to_lowercase()).contains(&"collate");
+        let is_collated = |&id: &ObjectId| self.domain(id).is_some_and(|it| it.collation.is_some());
+        text.uses.iter().any(is_collated) && collates(text)
+            || self.old_functions_reached(text).iter().any(|function| {
+                let definition = function.definition.to_lowercase();
+                collates(&definition)
+                    && self.domains().any(|it| {
+                        it.collation.is_some() && definition.contains(&it.name.to_lowercase())
+                    })
+            })
     }
 
     fn reaches_changed_function(&self, table: &Table, text: &StoredSql) -> bool {

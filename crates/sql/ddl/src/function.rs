@@ -240,7 +240,15 @@ impl Ddl<'_> {
                 .resolution()
                 .clone())
             };
-            let text = tidepool_query::deparse_expression(node)?;
+            let mut text = tidepool_query::deparse_expression(node)?;
+            // A call reads the text by itself, but for a domain over `interval day`, '3' is three days.
+            if let NodeEnum::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. }) =
+                node
+                && matches!(data_type, Type::Interval(_))
+                && data_type != data_type.without_typmod()
+            {
+                text = format!("{text}::{}", self.catalog().full_type_name(&data_type));
+            }
             default = Some(self.settle(&text, Form::Expression, resolve).await?);
         }
         Ok(Parameter { name: written.name.clone(), data_type, domain, mode, default })

@@ -609,6 +609,24 @@ fn its_indexes_on_functions_with_mended_queries_are_rebuilt() {
 }
 
 #[test]
+fn its_indexes_on_a_cast_over_collate_are_rebuilt() {
+    let cluster =
+        crate::backups::restore(&Written::named("old-names").0.path().join("archive"), &[]);
+    let again = |table| format!("INSERT INTO {table} VALUES ('Ä')");
+    let states = ["spelled", "called"].map(|it| sqlstate(&mut cluster.connect(0), &again(it)));
+    assert_eq!(states, ["23505"; 2]);
+}
+
+#[test]
+fn its_bodies_keep_the_table_of_a_bare_tableoid() {
+    let cluster =
+        crate::backups::restore(&Written::named("old-names").0.path().join("archive"), &[]);
+    for sql in ["SELECT joined()", "SELECT crossed()", "SELECT * FROM crossed()"] {
+        assert_eq!(rows(&mut cluster.connect(0), sql), ["spelled"]);
+    }
+}
+
+#[test]
 fn its_indexes_that_follow_the_styles_are_not_read_and_are_named_by_the_check() {
     let cluster =
         crate::backups::restore(&Written::named("old-queries").0.path().join("archive"), &[]);

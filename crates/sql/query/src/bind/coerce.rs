@@ -246,7 +246,11 @@ impl Binder<'_> {
     fn infer_parameter(&mut self, index: usize, to: &Type) -> Result<Type> {
         let Some(known) = self.parameters.get_mut(index) else { return Ok(Type::Unknown) };
         if *known == Type::Unknown {
-            *known = to.without_typmod();
+            // A domain's fields decide how an interval is read.
+            *known = match self.inferred_bases.get(&index) {
+                Some(base @ Type::Interval(_)) if base.same_as(to) => base.clone(),
+                _ => to.without_typmod(),
+            };
             self.inferred.push(index);
         } else if !known.same_as(to) {
             let number = index + 1;

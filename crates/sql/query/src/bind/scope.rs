@@ -405,9 +405,8 @@ impl Binder<'_> {
     fn item_of_bare_table_oid(&self) -> Result<Option<&Item>> {
         let has_one = |item: &&Item| item.has_table_oid(self.catalog);
         // Earlier releases took the first table's, and the definitions that they have stored keep that meaning.
-        let is_stored = self.barrier.is_some() && self.inlined().is_none();
         let first = self.levels.last().and_then(|it| it.items.iter().find(has_one));
-        let first = first.filter(|_| is_stored);
+        let first = first.filter(|_| self.stored_uses.is_some());
         for level in self.visible_levels() {
             let items = level.items[level.visible_from..].iter().filter(|it| !it.only_qualified);
             let sides = level.sides.into_iter().flatten().map(|at| &level.items[at]);
