@@ -54,7 +54,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | Demoted workers and leaders | not shown | Large UPDATEs and parallel sums in an open transaction, while a worker's node or the leader's was starved until it was demoted. Every sum was right, and `tidepool check` passed |
 | A standby's workers | not shown | 720 parallel sums of 200,000 rows beside transfers saw 21 states, and all balanced. Six kinds of large write got 25006 |
 | Workers of two releases; fields that serde skips | not tried | This release runs beside no earlier one |
-| A standby accepts NOTIFY, LISTEN and LOCK | open (no test) | Tried: it still does, where PostgreSQL gives 25006. No row changes |
+| A standby accepts NOTIFY, LISTEN, LOCK and `pg_logical_emit_message` | fixed | `read_only::a_standby_refuses_what_could_not_work_beside_the_first_sites_commits` |
 | The audit of an inheritance child | not tried | |
 | `align_columns` and another table's policy | not shown | After ATTACH had renumbered the columns, the policy and a function's body read the right one. It could not be dropped or retyped, and its neighbour could |
 | `Logs::merge` | not shown | Rows were written before and after making, moving and dropping slots, in blocks, query strings and prepared transactions. A second slot and a restore had all 21. The feed's state is written only by its own transactions |
@@ -292,7 +292,18 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | So does a new definition | fixed, but open for checks, indexes, generated columns, and domains with a length or a collation | `a_dump_keeps_the_calls_that_a_domain_decides`; `restored_call_reaches_another_overload.py` |
 | A rebuild lacks a setting that only clients set | open | `upgrade_leaves_old_definitions.py`. The setting is stored nowhere, and a sound entry differs from the rebuild's just as a stale one does |
 | A volatile aggregate within an ORDER BY key is shared | fixed | `repeated-keys.txt` |
-| A literal for a domain's interval; COLLATE under a cast to a domain | fixed | `entering-a-domain.txt` |
+| A literal for a domain's interval; COLLATE under a cast to a domain | fixed | `entering-a-domain.txt`, which has defaults and parameters too |
+| That COLLATE spoils an upgraded index | fixed | `its_indexes_on_a_cast_over_collate_are_rebuilt` |
+| An upgraded definition with a bare `tableoid` | bodies fixed, dumps open | `its_bodies_keep_the_table_of_a_bare_tableoid`; `upgrade_leaves_old_definitions.py` |
+| A trigger that its table's owner restores | fixed | `a_trigger_that_an_owner_restores_does_not_become_its_own` |
+| An empty simple query commits a pipeline | no bug | Seen. So it does in PostgreSQL 15, though not in 18 |
+| `RESET transaction_read_only` | no bug | It is held to the rules of SET: 25001 after a query or in a savepoint. PostgreSQL 15 lifts the mode even then, and 18 refuses any RESET. By reading, a standby's default is read-only |
+| A void parameter that is named, or for an INOUT with a default | no longer shown | Seven such CALLs answer as in PostgreSQL 18 |
+| A cascade to a row that its trigger has changed | open | `invalid_statement_is_run.py`. PostgreSQL refuses it. In twelve tries the cascade took each row as the trigger had left it, or failed with 23503. No fix was tried |
+| A child declares a check that it inherits | fixed | `checks-declared-again.txt` |
+| An import from 18 of a child with its own primary key | open | `import_refuses_a_childs_own_not_null.py`. The import names the table and copies nothing. No fix was tried |
+| FETCH from a finished portal; an empty portal runs twice | fixed | `a_fetch_finds_nothing_in_a_portal_that_ran_to_its_end`, `an_empty_portal_may_run_again` |
+| DROP TRIGGER with its firing pending | open | `needless_or_other_errors.py`: 55006. No fix was tried |
 | JDBC's OUT parameter of a procedure | fixed | `a_void_parameter_stands_for_a_procedures_output` |
 | A bare `tableoid` | fixed | `whose-tableoid.txt` |
 | The binder weighs the subtree at each level | no bug | Only time, and bounded by the limits on depth and parts: 200,000 parts 1,400 deep took 0.8 to 2.9 s, and 0.65 to 2.9 s one deep |

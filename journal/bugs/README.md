@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
+Of 874: 845 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -29,6 +29,7 @@ Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
 | security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
+| security | [A trigger that its table's owner restored got the owner's rights](owner-restored-a-trigger-as-its-own.md) | fixed |
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
 | security | [A restored trigger ran as its table's owner in spite of `confine_code`](restored-trigger-lost-its-maker.md) | fixed |
 | security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
@@ -635,6 +636,7 @@ Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A prepared transaction with much DDL held up unrelated DDL](prepared-ddl-held-up-all-ddl.md) | fixed |
 | stop | [After an upgrade, logins waited for a prepared transaction that no one could finish](upgrade-waits-for-a-table-that-an-index-reads.md) | fixed |
 | promise | [One who held a table deadlocked with its waiter, if it took a stronger lock](holder-of-a-table-deadlocks-with-its-waiter.md) | fixed |
+| promise | [A child could not declare a check that it inherits](inherited-check-could-not-be-declared-again.md) | fixed |
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 | promise | [An upsert under an older snapshot got 40001 after REINDEX](upsert-fails-after-reindex.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
@@ -848,6 +850,7 @@ Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [An upgrade missed the indexes whose functions had mended queries](upgrade-missed-indexes-of-mended-queries.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index in another time zone](upgrade-rebuilt-a-sound-index-in-another-zone.md) | fixed |
 | wrong | [An upgrade rebuilt a sound index without its clients' settings](upgrade-rebuilt-an-index-without-clients-settings.md) | fixed |
+| wrong | [An upgraded index on a cast over COLLATE missed its rows](upgraded-index-over-a-collated-cast.md) | fixed |
 | wrong | [A literal argument ignored its domain's interval, and a cast to a domain overrode COLLATE](value-entered-a-domain-otherwise.md) | fixed |
 | wrong | [A running routine's variable kept a label's old name](variable-kept-a-renamed-label.md) | fixed |
 | wrong | [A view's trigger and a procedure skipped a domain's check](view-and-procedure-skip-a-domain.md) | fixed |
@@ -868,6 +871,7 @@ Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [REINDEX did not let the upgrade try again, if the table had no index left](reindex-leaves-a-table-stuck.md) | fixed |
 | stop | [A ROLLUP with many groups ran out of memory](rollup-runs-out-of-memory.md) | fixed |
 | stop | [A sliding window was summed anew for each row](sliding-sum-is-quadratic.md) | fixed |
+| stop | [An upgraded function's body failed at a bare `tableoid`](upgraded-body-with-a-bare-tableoid.md) | fixed |
 | stop | [Checks that waited for their turn filled a node's memory](waiting-checks-fill-memory.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
@@ -877,6 +881,7 @@ Of 869: 840 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A ledger's everyday queries read whole tables](everyday-queries-lose-their-indexes.md) | fixed |
 | promise | [The examples destroyed money on a transfer to oneself, and made a cent from 0.005](examples-did-not-conserve-money.md) | fixed |
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
+| promise | [A finished portal refused FETCH, and an empty one a second Execute](finished-portal-could-not-be-asked-again.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
 | promise | [An index could be attached with a partition's bounds](index-attached-with-bounds.md) | fixed |
 | promise | [A joined column took one side's domain](joined-column-takes-one-sides-domain.md) | fixed |

@@ -5,6 +5,7 @@ EARLIER names a build of the last release (69d893fa).
 Causes: an index whose rebuild failed for want of a client's search_path still checks writes (`Doubt::Unverified`). One
 on `quote_literal` of a date follows each writer's DateStyle. A call's cast to a domain was not stored in its text.
 A rebuild lacks the settings of clients, and `may_follow_settings` (catalog/src/old_calls.rs) is only a guess.
+An old view with a bare `tableoid` beside a join still runs, but its text is refused, so its dump does not restore.
 """
 
 import os
@@ -63,8 +64,13 @@ def printed_view() -> None:
         same("the answer of its text", client.ok(client.one("select pg_get_viewdef('v')")), client.ok("table v"))
 
 
+def bare_tableoid() -> None:
+    with upgraded("create view v as select tableoid::regclass as source from t join t other using (n)") as client:
+        same("the error of its text", client.query(client.one("select pg_get_viewdef('v')"))[-1].state, None)
+
+
 def control() -> None:
     failed_rebuild("app.parts")
 
 
-main(failed_rebuild, styles, rebuilt_without_a_setting, printed_view, control)
+main(failed_rebuild, styles, rebuilt_without_a_setting, printed_view, bare_tableoid, control)

@@ -39,8 +39,24 @@ def increment_of_a_row_that_a_check_has_come_to_turn_down():
     )
 
 
+def cascade_to_a_row_that_its_trigger_has_changed():
+    refused(
+        """create table t (id int, p int references parent on delete cascade); insert into t values (1, 1), (2, 1);
+        create function spare() returns trigger language plpgsql as
+            'begin update t set p = null where id <> old.id; return old; end';
+        create trigger spare before delete on t for each row execute function spare();
+        delete from parent""",
+        "27000",
+    )
+
+
 def control():
     refused(PENDING + "truncate child", "55006")
 
 
-main(no_rows_of_a_partition_without_a_replica_identity, increment_of_a_row_that_a_check_has_come_to_turn_down, control)
+main(
+    no_rows_of_a_partition_without_a_replica_identity,
+    increment_of_a_row_that_a_check_has_come_to_turn_down,
+    cascade_to_a_row_that_its_trigger_has_changed,
+    control,
+)

@@ -2,7 +2,7 @@
 
 Causes: a write checks the domain of each value that it stores, wherever that came from. A domain's check makes a call
 count as not immutable. A partition's foreign keys are switched off together. A concurrent refresh leaves
-duplicates to the index.
+duplicates to the index. A pending firing keeps its trigger from being dropped.
 
 Should: each ends as in PostgreSQL.
 """
@@ -56,6 +56,14 @@ def origin_of_a_prepared_statement():
     ends("prepare p as select 1", "select from_sql from pg_prepared_statements")
 
 
+def trigger_dropped_before_it_fires():
+    ends(
+        """create table t (x int); create function f() returns trigger language plpgsql as 'begin return null; end';
+        create constraint trigger late after insert on t initially deferred for each row execute function f()""",
+        "insert into t values (1); drop trigger late on t",
+    )
+
+
 def control():
     stored_value_meets_its_domain_again("update t set y = 1")
 
@@ -66,5 +74,6 @@ main(
     disabled_key_of_a_partition_with_its_own,
     duplicate_in_a_refresh,
     origin_of_a_prepared_statement,
+    trigger_dropped_before_it_fires,
     control,
 )
