@@ -96,6 +96,31 @@ fn the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked
 }
 
 #[test]
+fn a_check_ends_behind_a_migration_that_waits_for_a_prepared_transaction() {
+    let cluster = start("--nodes 1");
+    let (client, migrator) = (&mut cluster.connect(0), &mut cluster.connect(0));
+    rows(client, "CREATE TABLE payments (id int PRIMARY KEY)");
+    rows(client, "BEGIN; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'pay'");
+    let report = std::thread::scope(|scope| {
+        scope.spawn(|| rows(migrator, "ALTER TABLE payments ALTER id TYPE bigint"));
+        let waiters =
+            "SELECT count(*) FROM tidepool_activity WHERE 0 = ANY (pg_blocking_pids(pid))";
+        eventually("the migration waits", || rows(client, waiters) == ["1"]);
+        let mut check = cluster.tidepool(&["check"]).stdout(Stdio::piped()).spawn().unwrap();
+        // The migration's thread ends only with the transaction, even if the check never does.
+        let ending = scope.spawn(move || {
+            eventually("the check ends", || check.try_wait().unwrap().is_some());
+            check.wait_with_output().unwrap()
+        });
+        let report = ending.join();
+        rows(client, "COMMIT PREPARED 'pay'");
+        report.unwrap()
+    });
+    let findings = String::from_utf8_lossy(&report.stdout);
+    assert!(findings.contains("payments could not be checked: a prepared"), "{findings}");
+}
+
+#[test]
 fn an_index_is_checked_with_its_owners_search_path() {
     let cluster = start("--nodes 1");
     rows(

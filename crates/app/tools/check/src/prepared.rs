@@ -15,12 +15,14 @@ pub(crate) struct Patience {
 }
 
 impl Patience {
-    /// Returns only if the table's check waits for a prepared transaction, and says so. Any other holder ends by itself.
+    /// Returns only if the table's check waits for a prepared transaction, or behind one who does, and says so. Any other holder ends by itself.
     pub async fn run_out_on(&mut self, operator: &Operator, table: ObjectId) -> String {
         // The brackets keep it from finding itself.
         let suspects = format!(
-            "SELECT quote_literal(gid) FROM pg_prepared_xacts WHERE EXISTS (SELECT FROM tidepool_activity
-                WHERE query ~ 'check_[t]able[(]{}:' AND 0 = ANY (pg_blocking_pids(pid)))
+            "WITH RECURSIVE awaited(pid) AS (
+                SELECT pid FROM tidepool_activity WHERE query ~ 'check_[t]able[(]{}:'
+                UNION SELECT unnest(pg_blocking_pids(pid)) FROM awaited)
+             SELECT quote_literal(gid) FROM pg_prepared_xacts WHERE 0 IN (TABLE awaited)
              ORDER BY prepared LIMIT 3",
             table.0
         );
