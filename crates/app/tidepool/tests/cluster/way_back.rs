@@ -515,6 +515,33 @@ fn views_and_definers_that_were_dropped_on_tidepool_are_named() {
 }
 
 #[test]
+fn a_definers_trigger_that_was_dropped_on_tidepool_is_named() {
+    let setup = format!(
+        "{PAYMENTS}; CREATE VIEW credits WITH (security_invoker) AS TABLE payments;
+         CREATE FUNCTION credit() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
+         CREATE TRIGGER instead INSTEAD OF INSERT ON credits FOR EACH ROW EXECUTE FUNCTION credit();
+         CREATE TRIGGER gone AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION credit();
+         CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT;
+         CREATE TRIGGER kept AFTER INSERT ON parted FOR EACH ROW EXECUTE FUNCTION credit()"
+    );
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        let drops = "DROP VIEW credits; DROP TRIGGER gone ON payments";
+        it.target(drops);
+        let said = fail(&mut it.go_back());
+        assert_eq!(
+            Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("  "))),
+            [
+                "the SECURITY DEFINER trigger gone on public.payments for PUBLIC",
+                "the SECURITY DEFINER trigger instead on public.credits for PUBLIC"
+            ]
+        );
+        it.change_source(drops);
+        succeed(&mut it.go_back());
+    });
+}
+
+#[test]
 fn old_owners_policies_defaults_and_limits_are_named() {
     let setup = format!(
         "{PAYMENTS}; CREATE ROLE ledger; ALTER TABLE drafts OWNER TO ledger; CREATE SCHEMA books AUTHORIZATION ledger;

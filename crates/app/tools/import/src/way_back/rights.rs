@@ -75,6 +75,12 @@ const LENDERS: &str = "
     ) it(object, owner, class, id)
     WHERE id >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e'))";
 
+/// Each trigger that is no extension's, and whether it runs as its function's owner, which needs no privilege.
+const TRIGGERS: &str = "
+    SELECT tgname || ' on ' || nspname || '.' || relname, prosecdef FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+    JOIN pg_class c ON c.oid = tgrelid JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE nspname !~ '^pg_' AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))";
+
 /// Each role, what it may make later, and the privileges that those start with.
 const DEFAULT_PRIVILEGES: &str = "
     WITH kinds(letter, kind, usual) AS (
@@ -117,6 +123,7 @@ pub(super) fn only_on_postgres(
     let mut extra = of_owners(postgres, tidepool)?;
     extra.extend(surplus(&theirs, &ours));
     extra.extend(on_dropped_lenders(postgres, &theirs, &ours)?);
+    extra.extend(of_dropped_triggers(postgres, tidepool)?);
     extra.extend(surplus(&by_default(postgres)?, &by_default(tidepool)?));
     extra.extend(surplus(&on_loan(postgres)?, &on_loan(tidepool)?));
     let is_shared = |table: &str| theirs.contains_key(table) && ours.contains_key(table);
@@ -207,6 +214,16 @@ fn on_dropped_lenders(
         }
     }
     Ok(rights)
+}
+
+fn of_dropped_triggers(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>, Error> {
+    let ours = by_name::<bool>(tidepool, TRIGGERS)?;
+    let dropped = by_name::<bool>(postgres, TRIGGERS)?
+        .into_iter()
+        .filter(|(trigger, is_definer)| *is_definer && !ours.contains_key(trigger));
+    Ok(dropped
+        .map(|it| ("PUBLIC".into(), format!("the SECURITY DEFINER trigger {}", it.0)))
+        .collect())
 }
 
 /// On the objects that both sides have.
