@@ -144,6 +144,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | A pause of all nodes starts a new folder | fixed | `gaps::all_nodes_can_be_evicted_at_once_and_join_again` |
 | Feed: an outbox's key is used again, or has EXCLUDE; a key changes beside an insert; a write before REPLICA IDENTITY NOTHING or RENAME; writes around DETACH, ATTACH, TRUNCATE and a rewrite | not shown | Ten such transactions gave the right events. No subscriber applied them |
 | `max_slot_wal_keep_size = -1` | fixed | `feed::slots::a_slot_can_be_without_a_limit` |
+| The check waits behind a migration that waits for a prepared transaction | fixed | `a_check_ends_behind_a_migration_that_waits_for_a_prepared_transaction` |
 | LISTEN, NOTIFY and LOCK on a standby | fixed | `read_only::a_standby_refuses_what_could_not_work_beside_the_first_sites_commits` |
 | `check` waits for ever beside prepared DDL | fixed | `checks::the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked` |
 | A delegate's late note stops a standby | not shown | 126 loads with workers were terminated beside a paused node, and their tables dropped. The standby followed, through two runs of its collector |
@@ -199,6 +200,9 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | A table that is replaced during a plain import is copied as empty | fixed | `a_table_or_column_that_is_replaced_after_the_snapshot_stops_the_import` |
 | A replica's unlogged tables are copied as empty | fixed | `an_unlogged_table_of_a_replica_does_not_pass_for_an_empty_one` |
 | Generated values change beside a check or an index with a function | fixed in part | `generated_values_are_compared_beside_a_check_that_calls_a_function` and its neighbour. Open: `import_recomputes_values_beside_an_index.py` |
+| An import fails if a table is dropped after its copy | fixed, unless it was empty | `a_table_that_is_dropped_after_its_copy_does_not_stop_the_import`; `import_refuses_what_it_could_copy.py` |
+| SET SCHEMA counts as replacing a generated column's function | open | `import_refuses_what_it_could_copy.py`. PostgreSQL's catalog does not tell the two apart |
+| A return gives back a definer's trigger | fixed | `a_definers_trigger_that_was_dropped_on_tidepool_is_named` |
 | A rehearsal never ends beside a new partition | fixed | `a_rehearsal_does_not_wait_for_a_partition_that_no_one_takes_in` |
 | Known: a materialized view fails the import at its end | fixed in part | `a_materialized_view_that_its_owner_could_not_fill_is_named_before_the_copy`, also for row security. Open: a function that is called for each row (`materialized_view_fails_the_import_at_its_end.py`) |
 | A return gives back a dropped view or definer's function | fixed | `views_and_definers_that_were_dropped_on_tidepool_are_named` |

@@ -15,3 +15,4 @@ if a function of its generated columns was defined after them.
 
 **What is left.** Beside such an index, a value still changes with only a warning if the function that was replaced is called by another: `moving/import_recomputes_values_beside_an_index.py`.
 SET ROLE would not confine the index's code, which can reset it, and a definer's function can't be made on a replica or in the snapshot's transaction.
+A function that was only moved by SET SCHEMA needs consent too, since that writes the same row of `pg_depend`. `moving/import_refuses_what_it_could_copy.py` shows it. The refusal stays, as a changed value is worse.

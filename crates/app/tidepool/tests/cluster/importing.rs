@@ -418,6 +418,32 @@ fn a_table_or_column_that_is_replaced_after_the_snapshot_stops_the_import() {
 }
 
 #[test]
+fn a_table_that_is_dropped_after_its_copy_does_not_stop_the_import() {
+    let it = Move::new(
+        "CREATE TABLE early AS SELECT 1 AS id; CREATE TABLE late AS SELECT generate_series(1, 300000) AS id",
+    );
+    let (mut import, mut watcher) = (it.import(&["--jobs", "2"]), it.cluster.connect(0));
+    std::thread::scope(|scope| {
+        scope.spawn(|| succeed(&mut import));
+        eventually("it is copied", || {
+            watcher.query("TABLE early", &[]).is_ok_and(|it| it.len() == 1)
+        });
+        it.source("DROP TABLE early");
+    });
+    assert_eq!(it.target("TABLE early"), ["1"]);
+}
+
+#[test]
+fn a_table_that_is_rewritten_before_its_copy_stops_the_import() {
+    for job in
+        ["TRUNCATE rates", "TRUNCATE rates; INSERT INTO rates VALUES (2)", "DROP TABLE rates"]
+    {
+        let refusal = Move::new("CREATE TABLE rates AS SELECT 1 AS id").refusal_after(job, &[]);
+        assert!(refusal.contains("public.rates") && refusal.contains("drop what was"), "{refusal}");
+    }
+}
+
+#[test]
 fn an_unlogged_table_of_a_replica_does_not_pass_for_an_empty_one() {
     let it = Move::new(
         "CREATE TABLE accounts AS SELECT 1 AS id;

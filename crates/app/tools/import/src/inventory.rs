@@ -188,8 +188,10 @@ pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
             None => differences.warnings.push(format!("{values} {remark}")),
             Some(function) => {
                 let function: &str = function.get(0);
-                differences
-                    .refuse(values, format!("{function} has been replaced, but they {remark}"));
+                differences.refuse(
+                    values,
+                    format!("{function} has been replaced or moved, but they {remark}"),
+                );
             }
         }
     }

@@ -167,7 +167,8 @@ pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Compa
         sent.into_iter().zip(&tables).map(|(it, table)| it.with_generated(&mut anchor, table));
     let sent = sent.collect::<Result<Vec<_>, _>>()?;
     let rewritten = rows::rewritten_tables(&mut anchor)?;
-    if let Some(table) = tables.iter().find(|table| rewritten.contains(&table.relation)) {
+    let mut unchecked = tables.iter().filter(|table| !table.is_read_only_in_pieces());
+    if let Some(table) = unchecked.find(|table| rewritten.contains(&table.relation)) {
         return Err(Error::Unfit(format!(
             "the source rewrote or dropped {} while it was copied; drop what was imported before trying again",
             table.quoted_name

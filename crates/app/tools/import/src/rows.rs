@@ -13,6 +13,9 @@ use crate::address::Address;
 /// 16 MiB of the source's heap.
 const BLOCKS_PER_PIECE: i64 = 2048;
 
+const REWRITTEN: &str = "SELECT oid FROM pg_class
+    WHERE relkind = 'r' AND relfilenode <> 0 AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)";
+
 pub(crate) struct Table {
     /// The source's oid.
     pub relation: u32,
@@ -36,6 +39,11 @@ impl Table {
     pub fn pieces(&self) -> impl Iterator<Item = i64> + use<> {
         let end = if self.has_code { self.blocks.min(1) } else { self.blocks };
         (0..end).step_by(BLOCKS_PER_PIECE as usize)
+    }
+
+    /// Whether [`copy`] reads all that is needed of it, and so notices any rewrite that matters.
+    pub fn is_read_only_in_pieces(&self) -> bool {
+        self.blocks > 0 && self.generated.is_none()
     }
 
     /// Gives the rows of a piece of the source's table, or all rows on either side.
@@ -123,9 +131,15 @@ pub(crate) fn list_tables(source: &mut Client) -> Result<Vec<Table>, Error> {
 /// Those whose file has changed or gone since the snapshot that `anchor` is at. TRUNCATE empties a table for
 /// older snapshots too, and other rewrites move its rows between the pieces.
 pub(crate) fn rewritten_tables(anchor: &mut Client) -> Result<Vec<u32>, Error> {
-    let sql = "SELECT oid FROM pg_class
-        WHERE relkind = 'r' AND relfilenode <> 0 AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)";
-    Ok(anchor.query(sql, &[])?.iter().map(|row| row.get(0)).collect())
+    Ok(anchor.query(REWRITTEN, &[])?.iter().map(|row| row.get(0)).collect())
+}
+
+/// This comes after a query of the table, whose lock still holds its file.
+fn check_file(reader: &mut Client, table: &Table) -> Result<(), Error> {
+    match reader.query(&format!("{REWRITTEN} AND oid = $1"), &[&table.relation])?.is_empty() {
+        true => Ok(()),
+        false => Err(Error::Unfit("the source rewrote it meanwhile".into())),
+    }
 }
 
 /// A query finds its table and columns by the names of now, whatever its snapshot. This comes after one, whose lock still holds them.
@@ -201,7 +215,9 @@ pub(crate) fn copy(
         let table = &tables[index];
         let failed =
             |error| Error::Copy { table: table.quoted_name.clone(), source: Box::new(error) };
-        Ok((index, copy_piece(from, to, table, start).map_err(failed)?))
+        let checksum = copy_piece(from, to, table, start).map_err(failed)?;
+        check_file(from, table).map_err(failed)?;
+        Ok((index, checksum))
     })?;
     let mut checksums = vec![Checksum::default(); tables.len()];
     for (index, checksum) in copied {
