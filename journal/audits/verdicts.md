@@ -144,6 +144,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | A pause of all nodes starts a new folder | fixed | `gaps::all_nodes_can_be_evicted_at_once_and_join_again` |
 | Feed: an outbox's key is used again, or has EXCLUDE; a key changes beside an insert; a write before REPLICA IDENTITY NOTHING or RENAME; writes around DETACH, ATTACH, TRUNCATE and a rewrite | not shown | Ten such transactions gave the right events. No subscriber applied them |
 | `max_slot_wal_keep_size = -1` | fixed | `feed::slots::a_slot_can_be_without_a_limit` |
+| The check leaves its sessions waiting | fixed | `the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked` |
 | The check waits behind a migration that waits for a prepared transaction | fixed | `a_check_ends_behind_a_migration_that_waits_for_a_prepared_transaction` |
 | LISTEN, NOTIFY and LOCK on a standby | fixed | `read_only::a_standby_refuses_what_could_not_work_beside_the_first_sites_commits` |
 | `check` waits for ever beside prepared DDL | fixed | `checks::the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked` |

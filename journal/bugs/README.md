@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 874: 845 fixed, 9 refused, 7 left, 13 no bug.
+Of 878: 849 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -442,6 +442,7 @@ Of 874: 845 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
 | security | [`go-back` ran an ordinary role's code as PostgreSQL's superuser](go-back-ran-a-domains-check.md) | fixed |
 | security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
+| security | [A return gave back a definer's trigger that had been dropped](go-back-returns-a-definers-trigger.md) | fixed |
 | security | [A return gave back a view or a definer's function that had been dropped](go-back-returns-a-dropped-view.md) | fixed |
 | security | [A return revived an old owner](go-back-revived-an-old-owner.md) | fixed |
 | security | [`go-back` revived a policy's old condition, and other rights](go-back-revives-a-policys-condition.md) | fixed |
@@ -494,6 +495,7 @@ Of 874: 845 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`go-back` waited for a reader with both sides closed, and lost an owner's column](go-back-mishandled-what-was-suspended.md) | fixed |
 | stop | [A return refused a column named json](go-back-refuses-a-column-named-json.md) | fixed |
 | stop | [An import deadlocked with itself on an exclusion constraint](import-deadlocks-with-itself.md) | fixed |
+| stop | [An import failed if a table was dropped after its copy](import-failed-at-a-table-dropped-after-its-copy.md) | fixed |
 | stop | [An import failed for good on changes that its source had allowed](import-is-stuck-on-what-the-source-allowed.md) | fixed |
 | stop | [An import tried for ever if only `pg_dump` could not connect](import-retried-pg-dump-for-ever.md) | fixed |
 | stop | [An import made PostgreSQL 18 refuse updates](import-stops-the-writers-of-18.md) | fixed |
@@ -570,6 +572,8 @@ Of 874: 845 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | loss | [One foreign store in the list led the tools to its cluster](foreign-store-leads-tools-astray.md) | fixed |
 | loss | [A node of a copy joined the original](node-of-a-copy-joins-the-original.md) | fixed |
+| stop | [`tidepool check` left a waiting session for each table that it gave up](check-left-its-sessions-waiting.md) | fixed |
+| stop | [`tidepool check` waited for ever behind a migration that waits for a prepared transaction](check-waited-behind-a-migration.md) | fixed |
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
 

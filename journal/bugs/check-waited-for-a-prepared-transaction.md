@@ -11,4 +11,4 @@ The steps of an upgrade run it before the clients return, and so before the mana
 
 **Test.** `checks::the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked`.
 
-**Cost.** One query a second while a table takes longer than that. The node's session goes on waiting until the transaction ends.
+**Cost.** One query a second while a table takes longer than that.

@@ -91,6 +91,8 @@ fn the_tables_that_a_prepared_transaction_holds_are_named_and_the_others_checked
     let is_named =
         ["altered", "locked", "other"].map(|it| findings.contains(&format!("{it} {why}")));
     assert_eq!((is_named, report.status.code()), ([true, true, false], Some(1)), "{findings}");
+    let waiters = "SELECT count(*) FROM tidepool_activity WHERE query ~ 'check_[t]able'";
+    eventually("its sessions have ended", || rows(client, waiters) == ["0"]);
     rows(client, "COMMIT PREPARED 'migration'");
     succeed(&mut cluster.tidepool(&["check"]));
 }

@@ -140,10 +140,13 @@ async fn check_tables(
             }
             faults => faults,
         });
-        let faults = tokio::select! {
-            faults = comparing => faults.map_err(|error| error.to_string()),
-            why = patience.run_out_on(operator, id) => Err(why),
+        let (faults, is_given_up) = tokio::select! {
+            faults = comparing => (faults.map_err(|error| error.to_string()), false),
+            why = patience.run_out_on(operator, id) => (Err(why), true),
         };
+        if is_given_up {
+            prepared::give_up_on(operator, id).await;
+        }
         let faults =
             faults.unwrap_or_else(|why| vec![format!("{name} could not be checked: {why}")]);
         findings.problems.extend(faults.into_iter().map(|fault| format!("{place}{fault}")));

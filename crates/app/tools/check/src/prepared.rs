@@ -17,14 +17,12 @@ pub(crate) struct Patience {
 impl Patience {
     /// Returns only if the table's check waits for a prepared transaction, or behind one who does, and says so. Any other holder ends by itself.
     pub async fn run_out_on(&mut self, operator: &Operator, table: ObjectId) -> String {
-        // The brackets keep it from finding itself.
         let suspects = format!(
             "WITH RECURSIVE awaited(pid) AS (
-                SELECT pid FROM tidepool_activity WHERE query ~ 'check_[t]able[(]{}:'
-                UNION SELECT unnest(pg_blocking_pids(pid)) FROM awaited)
+                SELECT pid FROM {} UNION SELECT unnest(pg_blocking_pids(pid)) FROM awaited)
              SELECT quote_literal(gid) FROM pg_prepared_xacts WHERE 0 IN (TABLE awaited)
              ORDER BY prepared LIMIT 3",
-            table.0
+            sessions_checking(table)
         );
         loop {
             tokio::time::sleep(POLL).await;
@@ -36,4 +34,20 @@ impl Patience {
             }
         }
     }
+}
+
+/// The node's session would go on waiting, and take the place of a client, or of the transaction's manager.
+pub(crate) async fn give_up_on(operator: &Operator, table: ObjectId) {
+    let sessions = sessions_checking(table);
+    let cancel = format!("SELECT pg_cancel_backend(pid)::text FROM {sessions}");
+    // The table is named as not checked either way.
+    _ = crate::insist(async || operator.query(cancel.clone()).await).await;
+}
+
+/// For after FROM.
+fn sessions_checking(table: ObjectId) -> String {
+    format!(
+        "tidepool_activity WHERE query ~ '^SELECT pg_catalog.tidepool_check_table[(]{}:'",
+        table.0
+    )
 }
