@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 878: 849 fixed, 9 refused, 7 left, 13 no bug.
+Of 879: 850 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -136,6 +136,7 @@ Of 878: 849 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
 | promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
 | promise | [A waiter for a large prepared transaction had no blocker](prepared-writer-blocked-without-a-name.md) | fixed |
+| promise | [A copy on which an upgrade was rehearsed took the running original's place](rehearsed-upgrade-took-the-place.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
 | promise | [A restore that was killed at its end said that the cluster had been used](restore-cannot-be-run-again.md) | fixed |
 | promise | [A restore timed out on a narrow link](restore-timed-out-on-a-narrow-link.md) | fixed |

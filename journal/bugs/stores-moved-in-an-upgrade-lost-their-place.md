@@ -11,3 +11,5 @@ Found by an independent test of the operator's tools (`stores_moved_in_the_upgra
 **Test.** `last_release::its_stores_keep_their_place_if_they_are_moved_in_the_upgrades_stop`.
 
 **Cost.** A clone that has run on the last release, lacks no commit, and is itself moved in this way passes for the original. Nothing on its disks tells the two apart. A move that does not keep the files' times is still refused.
+A later test showed that (`copies/moved_clone_takes_the_place.py`). The fix stays: without it, everyone who moves stores as the manual says loses the place,
+and this takes a clone that is also given the original's place, to which the original has not backed up since the copy.

@@ -191,7 +191,7 @@ impl Operator {
     }
 
     /// At how many of the addresses a second process answers for one of the cluster's `own` stores.
-    /// One with another secret counts, since it does not say whose it is, and a copy may have been given a new one.
+    /// One with another secret or release counts, since it does not say whose it is, and a copy may have been given a new one.
     pub async fn count_twins(&self, mut addresses: Vec<String>, own: &[Fingerprint]) -> usize {
         addresses
             .retain(|address| !address.is_empty() && own.iter().all(|it| it.address != *address));
@@ -203,9 +203,13 @@ impl Operator {
                             .iter()
                             .any(|it| other.id == Some(it.store) && other.address != it.address)
                 }
-                Err(error) => {
-                    matches!(error, ServerError::Unreachable { source: NetError::WrongSecret, .. })
-                }
+                Err(ServerError::Unreachable { source, .. }) => matches!(
+                    source,
+                    NetError::WrongSecret
+                        | NetError::TheyAreTooOld { .. }
+                        | NetError::WeAreTooOld { .. }
+                ),
+                Err(_) => false,
             }
         });
         futures_util::future::join_all(asking).await.into_iter().filter(|&is_twin| is_twin).count()

@@ -1,10 +1,12 @@
 //! A cluster keeps its place of backups when its stores move, and a copy does not get it.
 
+use std::io::Write;
+use std::net::TcpListener;
 use std::process::Command;
 
 use tidepool_testbed::{Background, Cluster, eventually, fail, succeed};
 
-use crate::archives::clone_of;
+use crate::archives::{clone_of, operator_of};
 use crate::start;
 
 const STORES: [&str; 3] = ["store0", "store1", "store2"];
@@ -104,4 +106,21 @@ fn a_store_that_missed_the_first_backup_does_not_cost_the_cluster_its_place() {
         before.iter().all(|(store, old)| std::fs::read(lineage(store)).unwrap() != *old)
     });
     succeed(&mut backup(&cluster, &cluster));
+}
+
+/// So the original's stores answer while an upgrade is rehearsed on a copy.
+#[test]
+fn a_store_of_another_release_may_be_a_twin() {
+    let operator = operator_of(&start("--nodes 1"));
+    for opening in [b"tidepool\x0a\x0b", b"tidepool\xfe\xff"] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            let (mut call, _) = listener.accept().unwrap();
+            call.write_all(opening).unwrap();
+            std::io::copy(&mut call, &mut std::io::sink())
+        });
+        let counting = operator.count_twins(vec![address], &[]);
+        assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(counting), 1);
+    }
 }
