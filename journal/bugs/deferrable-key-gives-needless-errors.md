@@ -13,3 +13,5 @@ PostgreSQL tries the keys from the oldest, and fails only when it comes to a def
 **Test.** The ends of the scenario `deferred-unique-keys.txt` and of the differential script `partitions.sql`.
 
 **Cost.** About six more round trips before a deferrable key's 23505.
+The check also waits for a mere holder of FOR NO KEY UPDATE, as a primary key's always has, and so can deadlock with it: `locks/duplicate_waits_for_a_locker.py`, from an independent test of this fix.
+Only a new mode of lock could tell that holder from a writer. The fix stays, since clients retry a 40P01, and take a needless 23505 for final.
