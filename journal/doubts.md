@@ -21,6 +21,7 @@
 - Pages that prepared transactions have locked stay cached, so the survivors of a death need room for all.
 - The simulator does not exercise `txn/src/transaction/waits.rs`.
 - A node whose clock is far ahead passes on no right time, so a row that changes hands through it may lose its order of times.
+- With pages of 256 bytes the simulator showed loads of the catalog slowing as DDL went on ([the trace](rates-after-faults.md)). Whether days of constant DDL do that to a real cluster is not known.
 
 ## Seen, and judged harmless
 

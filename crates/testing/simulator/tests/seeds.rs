@@ -37,7 +37,7 @@ fn the_first_seeds_pass_with_spills() {
 
 #[test]
 fn the_rate_comes_back_in_the_first_seeds() {
-    assert_all_pass(8, |seed| Shape::draw(seed, None).with_steady_load());
+    assert_all_pass(21, |seed| Shape::draw(seed, None).with_steady_load());
 }
 
 #[test]

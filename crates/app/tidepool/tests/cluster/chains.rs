@@ -207,8 +207,8 @@ fn a_performance_that_strays_from_its_script_makes_no_deadlock() {
 
 #[test]
 fn a_statement_in_a_crowd_reads_other_rows_as_of_before_its_wait() {
-    let cluster = start("--nodes 1 --threads 1");
-    let [mut holder, mut waiter] = [0, 0].map(|node| cluster.connect(node));
+    let cluster = start("--nodes 2 --threads 1");
+    let [mut holder, mut waiter] = [0, 1].map(|node| cluster.connect(node));
     holder.batch_execute(LEDGER).unwrap();
     let post = "UPDATE accounts SET balance = balance + 1 WHERE id = 1
                 RETURNING (SELECT version FROM accounts WHERE id = 2)";
@@ -216,7 +216,7 @@ fn a_statement_in_a_crowd_reads_other_rows_as_of_before_its_wait() {
     let is_blocked = format!("SELECT pg_blocking_pids({pid}) <> '{{}}'");
     let is_over = AtomicBool::new(false);
     let seen = std::thread::scope(|scope| {
-        for mut client in (0..8).map(|_| cluster.connect(0)) {
+        for mut client in (0..8).map(|number| cluster.connect(number % 2)) {
             let is_over = &is_over;
             scope.spawn(move || {
                 while !is_over.load(Ordering::Relaxed) {

@@ -432,6 +432,7 @@ fn the_archive_outlasts_an_outage_that_is_longer_than_a_hold() {
             std::thread::sleep(Duration::from_secs(36));
             victims.split(' ').for_each(|victim| cluster.resume(victim));
         });
+        cluster.wait_until_ready("node0");
         wait_for_the_archive(&archive);
         assert_eq!(files(&archive).len(), 1, "{victims}");
         stop(backup);

@@ -1,6 +1,6 @@
 //! What a statement has locked stays locked, whatever its transaction does later.
 
-use tidepool_testbed::{PASSWORD, RawClient, rows, sqlstate};
+use tidepool_testbed::{PASSWORD, RawClient, eventually, rows, sqlstate};
 
 use crate::start;
 
@@ -167,10 +167,34 @@ fn a_key_share_finds_all_commits_of_its_snapshot() {
             let check = format!("BEGIN ISOLATION LEVEL {level}; {check}; ROLLBACK");
             std::thread::scope(|scope| {
                 let paying = scope.spawn(|| payer.batch_execute(pay).unwrap());
+                reader.batch_execute(&check).unwrap();
                 while !paying.is_finished() {
                     reader.batch_execute(&check).unwrap();
                 }
             });
         }
     }
+}
+
+#[test]
+fn a_statement_whose_function_waits_keeps_its_snapshot_when_a_third_node_dies() {
+    let cluster = start("--nodes 3 --threads 1");
+    let [mut holder, mut watcher, mut waiter] = [0, 0, 1].map(|node| cluster.connect(node));
+    let schema = "CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100), (2, 100);
+        CREATE FUNCTION credit(x int) RETURNS text LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE accounts SET balance = balance + 5 WHERE id = x; RETURN 'ok'; END $$";
+    holder.batch_execute(schema).unwrap();
+    holder.batch_execute("BEGIN; UPDATE accounts SET balance = balance + 1").unwrap();
+    let pid = rows(&mut waiter, "SELECT pg_backend_pid()").concat();
+    let is_blocked = format!("SELECT pg_blocking_pids({pid}) <> '{{}}'");
+    let waiting = std::thread::spawn(move || {
+        rows(&mut waiter, "SELECT balance, credit(1) FROM accounts WHERE id = 2")
+    });
+    eventually("it waits", || rows(&mut watcher, &is_blocked) == ["t"]);
+    cluster.kill("node2");
+    eventually("it is evicted", || {
+        rows(&mut watcher, "SELECT count(*) FROM tidepool_members") == ["2"]
+    });
+    holder.batch_execute("COMMIT").unwrap();
+    assert_eq!(waiting.join().unwrap(), ["100|ok"]);
 }

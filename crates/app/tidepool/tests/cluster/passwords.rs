@@ -6,7 +6,8 @@ use tidepool_testbed::rows;
 
 use crate::start;
 
-const STATEMENTS: [&str; 21] = [
+const STATEMENTS: [&str; 22] = [
+    "SELECT set_config('app.password', 'sesame', false)",
     "DO $$ DECLARE it record; BEGIN FOR it IN VALUES ('sesame') LOOP
         EXECUTE format('ALTER ROLE teller PASSWORD %L', it.column1); END LOOP; END $$",
     "DO $$ DECLARE password text := 'sesame'; BEGIN PERFORM FROM pg_roles; END $$",

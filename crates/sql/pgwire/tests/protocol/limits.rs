@@ -229,7 +229,7 @@ fn a_cancel_ends_a_query_string_of_settings() {
     let server = TestServer::start();
     let (mut client, mut watcher) = (server.connect(), server.connect());
     // In a shortage each statement weighs all of these, so the string runs for long.
-    for thousand in 0..5 {
+    for thousand in 0..20 {
         let prepare = |number| format!("PREPARE p{thousand}_{number} AS SELECT;");
         client.query(&String::from_iter((0..1000).map(prepare))).lines();
     }
