@@ -6,7 +6,7 @@ An independent test of [an earlier fix](go-back-returns-a-dropped-view.md) found
 
 **Cause.** Only privileges on dropped objects were named, and firing a trigger needs none on its function.
 
-**Fix.** It names each trigger of a SECURITY DEFINER function that only PostgreSQL has.
+**Fix.** It names each trigger of a SECURITY DEFINER function that only PostgreSQL has. A test of this fix then showed the same with a trigger that was disabled, or given another function. Those are named too.
 
 **Cost.** One that the import left out, or that was renamed on one side, needs `--accept-old-rights` too.
 

@@ -521,19 +521,25 @@ fn a_definers_trigger_that_was_dropped_on_tidepool_is_named() {
          CREATE FUNCTION credit() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
          CREATE TRIGGER instead INSTEAD OF INSERT ON credits FOR EACH ROW EXECUTE FUNCTION credit();
          CREATE TRIGGER gone AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION credit();
+         CREATE TRIGGER muted AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION credit();
+         CREATE TRIGGER swapped AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION credit();
+         CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
          CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT;
          CREATE TRIGGER kept AFTER INSERT ON parted FOR EACH ROW EXECUTE FUNCTION credit()"
     );
     on_both(&setup, |it| {
         let it = with_a_way_back(it);
-        let drops = "DROP VIEW credits; DROP TRIGGER gone ON payments";
+        let drops = "DROP VIEW credits; DROP TRIGGER gone ON payments; ALTER TABLE payments DISABLE TRIGGER muted;
+            CREATE OR REPLACE TRIGGER swapped AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION idle()";
         it.target(drops);
         let said = fail(&mut it.go_back());
         assert_eq!(
             Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("  "))),
             [
                 "the SECURITY DEFINER trigger gone on public.payments for PUBLIC",
-                "the SECURITY DEFINER trigger instead on public.credits for PUBLIC"
+                "the SECURITY DEFINER trigger instead on public.credits for PUBLIC",
+                "the SECURITY DEFINER trigger muted on public.payments for PUBLIC",
+                "the SECURITY DEFINER trigger swapped on public.payments for PUBLIC"
             ]
         );
         it.change_source(drops);

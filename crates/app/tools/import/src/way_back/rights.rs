@@ -75,9 +75,10 @@ const LENDERS: &str = "
     ) it(object, owner, class, id)
     WHERE id >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e'))";
 
-/// Each trigger that is no extension's, and whether it runs as its function's owner, which needs no privilege.
+/// Each trigger that is no extension's, and whether it is enabled and runs as its function's owner, which needs no privilege.
 const TRIGGERS: &str = "
-    SELECT tgname || ' on ' || nspname || '.' || relname, prosecdef FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+    SELECT tgname || ' on ' || nspname || '.' || relname, prosecdef AND tgenabled IN ('O', 'A')
+    FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
     JOIN pg_class c ON c.oid = tgrelid JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname !~ '^pg_' AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))";
 
@@ -220,7 +221,7 @@ fn of_dropped_triggers(postgres: &mut Client, tidepool: &mut Client) -> Result<V
     let ours = by_name::<bool>(tidepool, TRIGGERS)?;
     let dropped = by_name::<bool>(postgres, TRIGGERS)?
         .into_iter()
-        .filter(|(trigger, is_definer)| *is_definer && !ours.contains_key(trigger));
+        .filter(|(trigger, is_definer)| *is_definer && ours.get(trigger) != Some(&true));
     Ok(dropped
         .map(|it| ("PUBLIC".into(), format!("the SECURITY DEFINER trigger {}", it.0)))
         .collect())
