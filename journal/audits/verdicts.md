@@ -158,7 +158,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | `--keep` counts a broken reading | not shown | With a file of one reading deleted, and two restarts, the earlier sound one stayed and each restore was right. A broken one does count after a restart, but the newest is checked before any is deleted (read) |
 | A second `backup --follow` | no bug | Two that start at once write a folder each. Otherwise one of the two exits, and names the rival. After 12 rounds under load, restores and promotions had every commit |
 | Object ids of a prepared record after a wrap | not tried | It takes four billion ids |
-| Slots after `accept-loss` | fixed | `feed::forks::only_a_consumer_that_has_lost_commits_is_refused`. Its journal entry names two cases that it does not cover |
+| Slots after `accept-loss`, also if advanced first | fixed | `feed::forks::only_a_consumer_that_has_lost_commits_is_refused`. Its journal entry names two cases that it does not cover |
 | Advancing past an undecodable commit | fixed | `feed::decoding::a_commit_that_cannot_be_decoded_keeps_back_neither_of_its_neighbours` |
 | Two publications, of a root and its partition | no bug | The subscriber copies the partition twice, and stops at a duplicate key. It does the same with PostgreSQL 15 as the publisher |
 | Feed: a slow replay of a wide hot row; bulk writes behind a stalled capture | not tried | A followed row of over 4 kB is no longer incremented. No way was found to stall only the capture |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 879: 850 fixed, 9 refused, 7 left, 13 no bug.
+Of 880: 851 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -281,6 +281,7 @@ Of 879: 850 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [Advancing a slot hid that its consumer had lost commits](advance-hid-an-accepted-loss.md) | fixed |
 | loss | [After `accept-loss`, a subscriber silently skipped new commits](consumer-skipped-commits-after-an-accepted-loss.md) | fixed |
 | loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
 | stop | [A deep row filter aborted each node that decoded it](row-filter-aborted-its-node.md) | fixed |

@@ -23,11 +23,26 @@ const LEAST_LEAP: u32 = 2048;
 struct Forks {
     /// When the last leap was noted.
     noted: Epoch,
-    /// By a slot's id: the furthest that its consumer can have come, unless it has lost changes.
-    ends: BTreeMap<u64, Lsn>,
+    /// By a slot's id.
+    ends: BTreeMap<u64, End>,
 }
 
 impl FeedRow for Forks {}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct End {
+    /// The furthest that the slot's consumer can have come, unless it has lost changes.
+    position: Lsn,
+    /// That, or as far as the slot has been advanced since, which shows nothing of what its consumer has.
+    skipped_to: Lsn,
+}
+
+impl End {
+    /// Not once the slot has given out changes from after it.
+    fn binds(&self, slot: &Slot) -> bool {
+        slot.confirmed <= self.skipped_to
+    }
+}
 
 /// Notes a leap, if there has been one, before `change` sees the forks.
 async fn amend(
@@ -43,8 +58,9 @@ async fn amend(
     if known.is_some_and(|known| snapshot.epoch().0 >= known.0 + LEAST_LEAP) {
         let slots: Vec<Slot> = read_all(&errand, FeedKey::Slot, snapshot).await?;
         let end_of = |slot: &Slot| {
-            let earlier = old.ends.get(&slot.id).filter(|&&end| slot.confirmed <= end);
-            (slot.id, earlier.copied().unwrap_or(Lsn::at(state.length)))
+            let earlier = old.ends.get(&slot.id).filter(|end| end.binds(slot));
+            let position = Lsn::at(state.length);
+            (slot.id, earlier.copied().unwrap_or(End { position, skipped_to: position }))
         };
         forks = Forks { noted: snapshot.epoch(), ends: slots.iter().map(end_of).collect() };
     }
@@ -61,21 +77,32 @@ pub(crate) async fn note_leap(engine: &Rc<dyn Engine>) -> Result<()> {
 }
 
 impl HeldSlot {
+    /// Comes before the slot is advanced, since a consumer may do that to its own position before it streams.
+    pub async fn note_skip(&self, target: Lsn) -> Result<()> {
+        let slot = self.read().await?;
+        let note = |forks: &mut Forks| {
+            if let Some(end) = forks.ends.get_mut(&slot.id).filter(|end| end.binds(&slot)) {
+                end.skipped_to = end.skipped_to.max(target);
+            }
+            Ok(())
+        };
+        amend(&self.engine, note).await.map_err(of_bookkeeping)
+    }
+
     /// Fails if the position from which a consumer wants to stream is of a part of the stream that was lost.
     pub async fn check_start(&self, start: Lsn) -> Result<()> {
         let (slot, name) = (self.read().await?, self.name());
-        let check = |forks: &mut Forks| {
-            match forks.ends.remove(&slot.id) {
-            Some(end) if slot.confirmed <= end && end < start => Err(sql_error!(
+        let check = |forks: &mut Forks| match forks.ends.remove(&slot.id) {
+            Some(end) if end.binds(&slot) && end.position < start => Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "the consumer of replication slot \"{name}\" has changes that the cluster has lost"
             )
             .with_detail(format!(
-                "It asks to start at {start}, but the stream ended at {end} when a loss was accepted."
+                "It asks to start at {start}, but the stream ended at {} when a loss was accepted.",
+                end.position
             ))
             .with_hint("Drop the slot, and copy the tables again with a new one.")),
             _ => Ok(()),
-        }
         };
         amend(&self.engine, check).await.map_err(of_bookkeeping)
     }

@@ -181,6 +181,7 @@ impl Session {
                 "cannot advance replication slot to {target}, minimum is {least}"
             );
         }
+        slot.note_skip(target).await?;
         self.consume(&slot, target).await?;
         slot.release().await;
         Ok(target)

@@ -16,7 +16,7 @@ fn only_a_consumer_that_has_lost_commits_is_refused() {
     let cluster = start("--nodes 1 --threads 1");
     let teller = &mut cluster.connect(0);
     rows(teller, "CREATE TABLE payments (memo text)");
-    for slot in ["ahead", "level"] {
+    for slot in ["ahead", "level", "advanced_ahead", "advanced_level"] {
         rows(
             teller,
             &format!("SELECT pg_create_logical_replication_slot('{slot}', 'test_decoding')"),
@@ -45,6 +45,9 @@ fn only_a_consumer_that_has_lost_commits_is_refused() {
     assert_eq!(rows(teller, "TABLE payments"), ["kept"]);
     let second = pay(teller, "second");
     pay(teller, "third");
+    for (slot, position) in [("advanced_ahead", &lost), ("advanced_level", &kept)] {
+        rows(teller, &format!("SELECT pg_replication_slot_advance('{slot}', '{position}')"));
+    }
     let first_change = |slot, position| {
         let mut consumer = Consumer::connect(&cluster, 0).start_at(slot, position)?;
         let mut texts = std::iter::repeat_with(|| consumer.next().unwrap().1);
@@ -56,6 +59,9 @@ fn only_a_consumer_that_has_lost_commits_is_refused() {
         ("ahead", &lost, "ERROR 55000"),
         ("level", &kept, "second"),
         ("level", &second, "third"),
+        ("advanced_ahead", &lost, "ERROR 55000"),
+        ("advanced_level", &kept, "second"),
+        ("advanced_level", &second, "third"),
     ] {
         eventually("the last consumer has gone", || rows(teller, is_free) == ["f"]);
         let (Ok(answer) | Err(answer)) = first_change(slot, position);
