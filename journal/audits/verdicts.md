@@ -125,9 +125,9 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | W3: a full stop leaves a gap | open | `copies/full_stop_leaves_a_time_that_cannot_be_restored.py`. The fix that was designed changes how a cluster starts, and lets a copy of the disks in: journal/shelved-logs.md |
 | A clone at the original's addresses | open | `copies/clone_at_the_same_addresses_takes_the_place.py`. It can't be told from a documented move: journal/shelved-logs.md |
 | Such a clone hides what the original has archived | not shown | It was refused the place after the original's backup had been stopped or killed, and with another key. Each restore had the original's rows |
-| Stores that move in an upgrade's stop lose their place | fixed | `last_release::its_stores_keep_their_place_if_they_are_moved_in_the_upgrades_stop` |
+| Stores that move in an upgrade's stop lose their place | open | `copies/stores_moved_in_an_upgrade_lose_their_place.py`. A fix was undone, since it let a clone in |
 | An upgrade that is rehearsed on a copy takes the place | fixed | `moved_stores::a_store_of_another_release_may_be_a_twin` |
-| A clone of the last release that is moved in its upgrade takes the place | open | `copies/moved_clone_takes_the_place.py`. Nothing on its disks tells it from a documented move |
+| A clone of the last release that is moved in its upgrade takes the place | fixed | `last_release::its_clone_does_not_get_the_place_by_being_moved_in_the_upgrades_stop` |
 | An outage of 40 s starts a new folder | fixed | `gaps::the_archive_outlasts_an_outage_that_is_longer_than_a_hold` |
 | A failover slot is gone after a promotion (K5) | open | `copies/failover_slot_is_gone_after_a_promotion.py`. No fix was tried: the archive would have to carry the stream |
 | K5: full stores end all slots | no bug | It is the stated limit, and consumers get 55000. `full_disks` passes |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 880: 851 fixed, 9 refused, 7 left, 13 no bug.
+Of 881: 851 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -135,6 +135,7 @@ Of 880: 851 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
 | promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
+| promise | [A clone that was moved in its upgrade took the original's place](moved-clone-took-the-place.md) | fixed |
 | promise | [A waiter for a large prepared transaction had no blocker](prepared-writer-blocked-without-a-name.md) | fixed |
 | promise | [A copy on which an upgrade was rehearsed took the running original's place](rehearsed-upgrade-took-the-place.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |
@@ -146,7 +147,7 @@ Of 880: 851 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
 | promise | [A standby took LISTEN, NOTIFY and any LOCK](standby-took-listen-and-lock.md) | fixed |
 | promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
-| promise | [Stores that were moved in an upgrade's stop lost their place](stores-moved-in-an-upgrade-lost-their-place.md) | fixed |
+| promise | [Stores that were moved in an upgrade's stop lost their place](stores-moved-in-an-upgrade-lost-their-place.md) | left |
 | promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
 
 ## bulk

@@ -140,7 +140,6 @@ impl Store {
         if book.map().cluster.is_some() && !directory.has_segments()? {
             directory.set_id(id)?;
         }
-        fingerprint::note_if_just_copied(&directory, &arrival.address).ok();
         let control = ControlPlane::open(tidepool_raft::Config {
             me: id,
             addresses: book.addresses().clone(),

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use std::{fs, io};
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
 use tidepool_net::Secret;
-use tidepool_store::{DataDirectory, Lineage, Seat};
-use tidepool_store_client::Lane;
+use tidepool_store::{Lineage, Seat};
 use tidepool_store_client::map::FEW_STORES;
 
 use super::Store;
@@ -47,23 +45,6 @@ impl Fingerprint {
     }
 }
 
-/// A copy that no release has run on yet still has its original's address in its map. Unless [`Store::note_former_address`]
-/// then finds that to be elsewhere, it has taken the original's seat. To be called before the store writes.
-pub(super) fn note_if_just_copied(directory: &DataDirectory, address: &str) -> io::Result<()> {
-    // Only a copy can have been written before it was created.
-    let is_untouched = |file: io::Result<fs::DirEntry>| {
-        let facts = file?.metadata()?;
-        Ok(facts.modified()? < facts.created()?)
-    };
-    let files = fs::read_dir(directory.control())?.chain(fs::read_dir(directory.lane(Lane::Log))?);
-    let files: Vec<bool> = files.map(is_untouched).collect::<io::Result<_>>()?;
-    let note = directory.former_address_file();
-    if !files.is_empty() && !files.contains(&false) && !fs::exists(&note)? {
-        fs::write(note, address)?;
-    }
-    Ok(())
-}
-
 impl Store {
     pub(super) async fn fingerprint(&self, peers: Vec<Lineage>) -> Option<Fingerprint> {
         let _alone = self.settling.lock().await;
@@ -75,7 +56,7 @@ impl Store {
         let at_first = first_map.and_then(|map| Some(map.store(store)?.address.clone()));
         let taking = move || {
             let arrived = control.metadata().and_then(|it| it.created()).ok();
-            let former_address = fs::read_to_string(former).ok().or(at_first);
+            let former_address = std::fs::read_to_string(former).ok().or(at_first);
             let lineage = Lineage::settle(&directory, seat, peers).ok()?;
             Some(Fingerprint { store, address, arrived, former_address, lineage })
         };
@@ -87,7 +68,7 @@ impl Store {
         let in_map = self.book().map().store(self.id).map(|it| it.address.clone());
         if let Some(former) = in_map.filter(|it| *it != self.arrival.address) {
             let file = self.data.directory().former_address_file();
-            tokio::task::spawn_blocking(|| fs::write(file, former)).await.ok();
+            tokio::task::spawn_blocking(|| std::fs::write(file, former)).await.ok();
         }
     }
 

@@ -390,11 +390,12 @@ fn a_clone_that_it_has_given_new_addresses_does_not_get_the_place() {
 }
 
 #[test]
-fn its_stores_keep_their_place_if_they_are_moved_in_the_upgrades_stop() {
+fn its_clone_does_not_get_the_place_by_being_moved_in_the_upgrades_stop() {
     let written = Written::named("69d893fa");
-    let cluster = at_home(&written);
-    crate::moved_stores::move_to_other_disks(&cluster);
-    succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
+    let clone = at_home(&written);
+    crate::moved_stores::move_to_other_disks(&clone);
+    let refusal = fail(&mut written.archive(clone.tidepool(&["backup", "--to"])));
+    assert!(refusal.contains("runs on copies"), "{refusal}");
 }
 
 #[test]

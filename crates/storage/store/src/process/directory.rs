@@ -5,7 +5,7 @@
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! id-7                empty; its name gives the store's id, which the journals confirm
 //! lineage             tells this directory from a copy of it
-//! former-address      where the map had this store, if that was elsewhere or this is a copy
+//! former-address      where the map had this store, if that was elsewhere
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```
