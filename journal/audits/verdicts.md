@@ -99,6 +99,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | After REINDEX, a parent whose key has changed gives 23503, and not 40001 | open | Seen. That parent is gone, so a retry would get 23503 too. No script. |
 | A bare Parse's table lock outlasts ROLLBACK TO | open | Seen. The manual says so of all locks on tables. It ends with the transaction, or with the Sync outside one. No script. |
 | A deferrable key's duplicate waits for FOR NO KEY UPDATE | open | `locks/duplicate_waits_for_a_locker.py`. It came with the next row's fix. No fix was built: it needs a new mode of lock |
+| A deferrable key's check waits for its own waiter | fixed | `deferred-unique-keys.txt` |
 | A deferrable key's needless 23505 and 55000 | fixed | `deferred-unique-keys.txt`, `partitions.sql` |
 | A later writer wins a deferred key; a refused increment leaves no lock; NOWAIT of a row that has changed since the snapshot | open | `later_writer_wins_a_deferred_key.py`, `row_locks_differ_after_a_change.py`. No fix was built. |
 | The remainder of a replaced parent | fixed | By reading: `early-check-refuses-a-new-parent.md` replaced that guess. `needless_refusals.rs` passes. |

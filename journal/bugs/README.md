@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 881: 851 fixed, 9 refused, 8 left, 13 no bug.
+Of 882: 852 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -410,6 +410,7 @@ Of 881: 851 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
+| stop | [A deferrable key's check waited for one who waited for it](deferrable-key-waited-for-its-own-waiter.md) | fixed |
 | promise | [A deferrable UNIQUE key gave two errors that PostgreSQL does not](deferrable-key-gives-needless-errors.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
 | promise | [A spilled transaction kept a deferrable key after ROLLBACK TO](spilled-transaction-keeps-a-deferrable-key.md) | fixed |

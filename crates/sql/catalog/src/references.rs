@@ -446,10 +446,10 @@ async fn first_holders(transaction: &Transaction, at: &RowKey) -> Result<Vec<Key
     Ok(rows)
 }
 
-/// Waits for whomever an insert at each of these keys would.
+/// Waits for whomever an insert at each of these keys would. At a row that it holds, that may be one who waits for it.
 async fn outwait_writers(transaction: &Transaction, tree: TreeId, keys: Vec<Key>) -> Result<()> {
     for row in keys.into_iter().map(|key| RowKey { tree, key }) {
-        if transaction.lock_held(&row) < Some(LockMode::Share)
+        if transaction.lock_held(&row).is_none()
             && let Some(Locked { lock, .. }) = transaction.lock_to_insert(&row).await?
         {
             transaction.end_use(&row, lock).await?;
