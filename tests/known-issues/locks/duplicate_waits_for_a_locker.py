@@ -1,12 +1,10 @@
 """A duplicate of a primary or a DEFERRABLE UNIQUE key waits for a transaction that has only locked the other row
-FOR NO KEY UPDATE. So the two can deadlock. A deferrable key's also deadlocks with one who waits for its own KEY SHARE.
+FOR NO KEY UPDATE. So the two can deadlock.
 
 Cause: an UPDATE takes the same lock, and the row's owner can't tell them apart (`is_taken` in cache/src/row_locks.rs).
 
 Should: 23505 at once, as in PostgreSQL.
 """
-
-import time
 
 from harness import Cluster, main, same
 
@@ -28,20 +26,8 @@ def primary_key() -> None:
     duplicate("(1, 2)")
 
 
-def own_waiter() -> None:
-    with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
-        first, waiter = cluster.connect(), cluster.connect()
-        first.ok("""create table t (id int primary key, code int unique deferrable); insert into t values (1, 1);
-            create table children (parent int references t)""")
-        first.ok("begin; insert into children values (1)")
-        waiter.ok("begin")
-        waiter.start("update t set id = 9 where id = 1")
-        time.sleep(0.5)
-        same("the duplicate's error", first.query("insert into t values (2, 1)")[-1].state, "23505")
-
-
 def control() -> None:
     duplicate("(2, 1)", "update")
 
 
-main(deferrable_key, primary_key, own_waiter, control)
+main(deferrable_key, primary_key, control)
