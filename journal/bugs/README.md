@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 882: 852 fixed, 9 refused, 8 left, 13 no bug.
+Of 883: 853 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -308,6 +308,7 @@ Of 882: 852 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A batch that failed after its writer could leave a shared lock for good](failed-batch-left-a-surrendered-lock.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
 | stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | fixed |
+| stop | [Locks of wide rows made pages dirty faster than the stores took them](lock-intents-outran-the-stores.md) | fixed |
 | stop | [A long expression overflowed the stack, and aborted the node](long-expression-aborted-the-node.md) | fixed |
 | stop | [Long lists in a statement ran far past the timeout](long-lists-ignored-the-timeout.md) | fixed |
 | stop | [Several functions and statements ran far past their timeout](loops-ignored-the-timeout.md) | fixed |

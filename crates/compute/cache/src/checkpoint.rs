@@ -104,9 +104,19 @@ impl Pool {
 
     /// For a write that no one awaits. Pages of the usual size are bounded by their number alone.
     pub fn has_room_for_bytes(&self, site: &Site) -> bool {
+        self.unusual_bytes_in_flight(site) < MAX_BYTES_IN_FLIGHT.max(site.config.cache_bytes / 8)
+    }
+
+    /// Whether it is over its budget while the stores are taking wide pages. That holds also between the end of
+    /// one write and the start of the next.
+    pub fn is_clogged(&self, site: &Site) -> bool {
+        self.memory_bytes() > site.config.cache_bytes
+            && self.unusual_bytes_in_flight(site) >= MAX_BYTES_IN_FLIGHT / 4
+    }
+
+    fn unusual_bytes_in_flight(&self, site: &Site) -> usize {
         let usual_bytes = self.checkpoints.writes_in_flight.len() * site.config.page_bytes;
-        self.checkpoints.bytes_in_flight
-            < usual_bytes + MAX_BYTES_IN_FLIGHT.max(site.config.cache_bytes / 8)
+        self.checkpoints.bytes_in_flight.saturating_sub(usual_bytes)
     }
 
     pub fn is_oversized(&self, site: &Site, index: usize) -> bool {

@@ -201,6 +201,11 @@ impl PageCache {
         self.deliver_own_messages();
     }
 
+    /// Whether it is over its budget, and waits for the stores to take wide pages.
+    pub fn is_clogged(&self) -> bool {
+        self.pool.is_clogged(&self.site)
+    }
+
     /// Ends a batch of input: starts splits, evicts, and now and then writes pages out.
     pub fn maintain(&mut self) {
         self.work_off_backlog();

@@ -264,7 +264,13 @@ impl LiveShard {
                 recovery.replay.handle_log_read(shard, log, entries, next)
             }
             StorageEvent::Fenced => return self.abandon(),
-            about_a_page => shard.cache.handle_storage(about_a_page),
+            about_a_page => {
+                let was_clogged = shard.cache.is_clogged();
+                shard.cache.handle_storage(about_a_page);
+                if was_clogged {
+                    transactions.unpark(shard);
+                }
+            }
         }
         self.settle();
     }

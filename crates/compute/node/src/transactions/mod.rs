@@ -225,6 +225,13 @@ impl Transaction {
         }
     }
 
+    /// The intent of a mere lock is tiny, so the log's limit does not pace its writer, though each may make a wide page dirty.
+    fn outruns_stores(&self, shard: &Services, request: &Request) -> bool {
+        matches!(request, Request::Commit(_) if self.writes_intents)
+            && shard.cache.is_clogged()
+            && self.asked_at.is_some_and(|asked_at| shard.now - asked_at < MOST_WAIT_FOR_CACHE)
+    }
+
     pub fn start(&mut self, shard: &mut Services, request: Request) {
         // "Committed" is the one reply that is not checked against the lease, so its request is.
         let needs_log = matches!(&request, Request::Commit(it) if !it.writes.is_empty());
@@ -232,7 +239,8 @@ impl Transaction {
             needs_log && shard.now >= shard.standing.lease_until && !planted!(commit_without_lease);
         let must_wait = lacks_lease
             || needs_log && shard.is_log_hesitant()
-            || self.handover.predecessor.is_some();
+            || self.handover.predecessor.is_some()
+            || self.outruns_stores(shard, &request);
         if !shard.standing.is_open() || must_wait || lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
             return;
@@ -513,6 +521,9 @@ impl Transaction {
         }
     }
 }
+
+/// For each batch of intents. Others may keep the cache clogged, or the stores may be full, and neither must fail it.
+const MOST_WAIT_FOR_CACHE: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The `failure` of a transaction that has simply had its commit.
 const COMMIT_IS_OVER: EngineError = EngineError::NotServing("the transaction is over");

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use tidepool_base::{Change, Edit, Increment, KeyRange, TransactionId};
+use tidepool_base::storage::Urgency;
+use tidepool_base::{Change, Edit, Field, Increment, KeyRange, Row, TransactionId, TreeId};
 use tidepool_protocol::intent::{Covered, Intent, Step, Uncommitted, Undone, WriterId};
-use tidepool_protocol::{EngineError, LockMode, Premise, Reply, Request, Scan, WaitPolicy, Write};
+use tidepool_protocol::{
+    EngineError, LockMode, Premise, Reply, Request, RowKey, Scan, WaitPolicy, Write,
+};
 
 use crate::cluster::{Answer, Cluster, TREE, commit, delete, key, lock, put, scan, value_of};
 use crate::handover::pages_travel;
@@ -246,4 +249,25 @@ fn pages_with_intents_are_read_without_a_write_and_go_once_they_are_resolved() {
     finish(&mut cluster, large, &Undone::everything());
     (0..8).for_each(|_| cluster.rest());
     assert!(cluster.stored_leaves_and_bequests().0 < 5);
+}
+
+#[test]
+fn a_batch_waits_while_wide_pages_leave_the_cache_more_slowly_than_they_come() {
+    let mut cluster = Cluster::start(1, |config| config.cache.cache_bytes = 1 << 20);
+    cluster.least_urgency = Urgency::Awaited;
+    let change = Change::Put(Row::from_iter([Field::Bytes(&vec![0; 2 << 20])]));
+    // A tree for each, so that no one waits for a split.
+    for tree in (2..8).map(TreeId) {
+        let row = RowKey { tree, ..key(1) };
+        cluster.commit(1, [Write { row, change: change.clone(), claim: Premise::Any }]);
+    }
+    cluster.rest();
+
+    let (large, carrier) = (begin_large(&mut cluster, 1), cluster.begin(1));
+    cluster.submit(carrier, batch(large, 1, [put(1, 1)]));
+    cluster.rest();
+    let now = cluster.now;
+    assert_eq!(cluster.node(1).take_reply(now, carrier), None);
+    cluster.least_urgency = Urgency::Routine;
+    assert_eq!(cluster.answer(carrier), Ok(Reply::Committed));
 }
