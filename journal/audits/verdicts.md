@@ -352,11 +352,11 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 
 ## Stalls
 
-23 of the review's 24 scripts were run again on a release build, and were right. The other, K19's, needs a quiet machine.
+All 24 of the review's scripts were run again on a release build, and were right.
 
 | Item | Verdict | Evidence |
 |---|---|---|
-| K19, a lasting collapse after a pause | fixed | `cluster/ddl_beside_queues.rs`. [The simulator and the audit](../rates-after-faults.md) now demand the rate, and the simulator catches it when it is planted |
+| K19, a lasting collapse after a pause | the collapse is fixed; [the 90% is missed](after-the-fixes.md#the-rate-after-a-pause) | `cluster/ddl_beside_queues.rs`. [The simulator and the audit](../rates-after-faults.md) now demand the rate, and the simulator catches it when it is planted |
 | K20, half the rate with 3 TB after a store's loss | not tried | It needs many machines, and stays a known issue |
 | K21, no answers on starved cores | fixed in part | Two unbounded waits that fit it: `a_forwarded_commit_waits_no_longer…` and `waiters_share_only_a_lack_of_answers…`. The three campaigns were not run again, so it stays a known issue. A small one beside 12 busy loops on its four cores, starved 47 to 76% of the time, kept every promise, and its longest wait was 3.3 s |
 | K22, 96 nodes and one sequence | not tried | It needs many machines. The larger stock is still taken back, and it stays a known issue |
@@ -394,3 +394,27 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | sqlsmith does not start | open | `pg_type` has no `internal`. No test |
 | `pace.rs` on busy cores; processes that are stopped for 70% of the time; the supervisor's locks; a node that drops large packets and keeps rejoining | not tried | |
 | The capture's memory; the decoding thread's interrupt; workers of UPDATE and COPY; the size of cached plans; a large UPDATE after a wait; a second run's admission; HAProxy's hour; PgBouncer after a 57P03 | not tried | |
+
+## Tests that were weakened, and what was not audited
+
+A model that wrote none of these changes read today's code for them, and ran nothing. None of the weaker tests has been restored.
+
+| Item | Verdict | Evidence |
+|---|---|---|
+| K44: `many_stores_talk_to_few_others` leaves out the start | Still weaker | `addressees` forgets earlier frames (`00097baa`, which gives no reason) and then watches 20 s (`e1910be8`). It would miss a store that talks to all the others only while the cluster starts and fills. |
+| K44: `plans.sql` allows one more request | As strict as the promise needs | The promise is that an upsert's keys are locked together. The count is exactly 5 for 30 rows, where `other-banks.md` had over 30 before. The 4 stood for two commits (`f9438bf7` to `8dc70a22`). The fifth request was not traced. |
+| K44: pgledger's count | Still weaker | The runner demands at least the acknowledged transfers, and at most one more for each worker. An abandoned transfer that committed would hide a lost one, if the balances and entries agree. A count alone can't tell them apart. |
+| K44: login thresholds | As strict as the promise needs | The assertions have the same form as before `e2de0ea0`. The constants, 35 ms a thread and 8 s, are those of `connections.md`. As before, the test compares with the constant and covers only the pacing. A whole login of over 12 s is a known issue. |
+| K44: `check/waits.rs` excuses scans | As strict as the promise needs | Since `e1910be8`, a scan is excused only within a slow spell: for running on the slow node, or 150 ms for each of its own trips there. A scan that never needs that node, and any other request, gets nothing for the spell. |
+| K44: `lacks_space` excuses 53100 after 0.9 s | As strict as the promise needs | `operations.md` promises 53100 with one store full and one away. A node gives a store 1 s (`OVERDUE`), which may begin just before the silence. The excuse still needs another store to be full, or to have been so within 2 s. |
+| K44: the prepared probe outwaits DDL | As strict as the promise needs | Outwaiting made it stricter: since `e1910be8` a NOWAIT probe waits 400 ms, not 100, and clients' timeouts are at most 200. Behind DDL with no timeout it still passes without reaching the row, but no newcomer can reach it then. `recovery_forgets_prepared` is still hunted. |
+| K44: `Lease` allows 500 ms | As strict as the promise needs, with the simulator | The outside checker alone would miss serving between 250 and 500 ms. But the simulator fails if a node with a sound clock is evicted while it serves, or answers a read afterwards. It hunts `no_lease_check`, `commit_without_lease` and `lease_counts_from_arrival`. |
+| K45: `interleavings.rs` excuses skipping a DETACH's wait | Still weaker | `admissions.rs` excuses any missing wait of a statement that names `ledger`, once another client has sent a DETACH. It would miss an UPDATE or a locking read that passes into the detached partition. `lock-levels.txt` and `old-partitions.txt` demand the wait for one query and one INSERT. |
+| K45: pgwire's `reruns` ignores digits | Still weaker | If a case draws from a sequence and its second run keeps its locks, `blur` drops every digit of the answer's rows, of `log` and of the sequences. It would miss a wrong balance or cursor row in that answer, or a wrong `lastval()`. The other tables are compared exactly. |
+| K45: mailbox order across threads | Still weaker | `mailbox.rs` has no test, `bell.rs` only counts, and `switch.rs` checks order on one thread. They would miss mail that is lost or reordered only when threads post at once. As read, one mutex covers each whole post and take. |
+| K45: `spill_batch_overtakes` is no longer hunted | As strict as the promise needs | `429c82a8` replaced it with `a_batch_is_held_back_only_by_an_earlier_one_with_its_keys`. That holds one batch, and demands that the next is not sent if it has the same key, and is sent otherwise. It was read, and not run with the guard removed. |
+| K45: spill notes cover every key | Still weaker | The last rows now have no note by design, and `notes.rs` says that no answer depends on notes. But `spilling` only counts notes and writers, and no test of their ranges was found. It would miss a range that is too narrow, which leaves dead rows in evicted pages. |
+| K45: `restore` and `accept-loss` with a short list | Still weaker | `operations.md` says that any of the stores will do, except for `init`. `lists_of_stores.rs` tries that with a node, `status`, `check`, `upgrade`, `backup` and `drain`. No such test of these two was found, so either could fail, or act on only the listed stores, unnoticed. |
+| K45: `features.sql` is skipped without PostgreSQL 18 | Still weaker, on some machines | `scripts/test`, which CI runs, installs PostgreSQL 18 if micromamba is there. With neither, the test prints "DID NOT RUN" and passes, so it would miss any wrong answer in that script. |
+| K42: the four campaigns that failed | not run again as they were | Their causes K1 and K15 are fixed, and K21 in part. `scripts/replay-regression` passes |
+| K48: what was not audited | closed in part | [Rates near the peak, slow disks, demotion and fresh seeds](after-the-fixes.md). Not separate machines, delayed packets, real S3 or 3 TB |

@@ -10,7 +10,7 @@ The UPDATE then changed the row that had replaced its own, or rows that were ins
 **Fix.** A row's owner says in its answer whether the request had queued. An attempt that has queued adds no more premises (`txn/src/transaction/waits.rs`).
 [The options](../no-premise-after-a-wait.md).
 
-**Cost.** After a wait, each later insert, increment and foreign key of the request takes a round trip, while the row is held. That [made a convoy](one-waiter-slows-every-chain.md), which is mended, and still costs a crowded payday about 6%.
+**Cost.** After a wait, each later insert, increment and foreign key of the request takes a round trip, while the row is held. That [made a convoy](one-waiter-slows-every-chain.md), which is mended, and is the likely cause of most of [what payday has lost](../cost-of-all-the-fixes.md).
 
 **What is left.** Who joins a chain still runs as if it had arrived when its turn came. An increment that was assumed *before* the wait was [mended later](premise-is-judged-after-a-later-wait.md).
 

@@ -1,0 +1,32 @@
+# What all the fixes after `69d893fa` cost
+
+[The manual](../docs/benchmarks.md#beside-the-last-release) has the five main cases, of `69d893fa` and `81a8fa57`. In `payday` the nodes' CPU for a transfer rose from 110 + 45 µs (user and kernel) to 141 + 91.
+We did not find out why the kernel's share doubled. With a slot, the consumer's median lag fell from 1.6 to 2.1 s to 0.5 to 0.6 s, at the lower rate.
+
+**Wrong guess.** That 96 clients would show what the fixes cost. [Two](cost-of-the-first-fixes.md) [earlier](cost-of-the-second-fixes.md) measurements found 1.5% at most in `payday`, since so few clients seldom meet.
+With 1,080 the first run showed [a convoy](bugs/one-waiter-slows-every-chain.md).
+
+## More cases
+
+`69d893fa` and `44acc789` took turns as plain release builds on 32 quiet cores, with `--shape 24x1 --with 'seconds=3 warmup=1'`. The banks had 100,000 accounts, but 50,000 for `other-*`, 10,000 for `bank-call`, and scale 24 for `tpcb`.
+In the last run of `44acc789` the machine waited longest for its host's cores.
+
+| Case (clients) | Before, a second | After |
+|---|---|---|
+| `payday` (1,080) | 109,074; 103,685; 116,117 | 91,890; 94,236; 84,374 |
+| `touched` (1,080) | 99,185; 97,034; 103,483 | 102,766; 93,197; 85,589 |
+| `orm` (120) | 17,462; 16,623; 18,895 | 16,862; 17,567; 15,933 |
+| `outbox` (216) | 19,157; 17,878; 18,890 | 18,432; 18,145; 16,276 |
+| `journal-hot` (240) | 30,242; 27,268; 27,778 | 27,406; 25,248; 24,318 |
+| `tpcb` (192) | 19,725; 19,354; 20,715 | 20,618; 20,214; 18,789 |
+| `bank-call` (384) | 51,252; 45,229; 45,830 | 44,235; 45,176; 40,850 |
+| `other-wallet` (108) | 10,894; 10,102; 10,234 | 9,919; 9,942; 9,032 |
+| `other-cards` (168) | 17,202; 17,074; 17,184 | 17,250; 16,958; 15,632 |
+| `other-books` (192) | 21,010; 20,874; 19,697 | 20,997; 20,183; 18,318 |
+| `other-moves` (96) | 10,856; 11,928; 12,560 | 12,717; 12,644; 11,650 |
+| `other-holds` (144) | 17,690; 16,509; 17,362 | 15,777; 16,492; 15,178 |
+| `other-stamps` (288) | 42,312; 41,129; 38,094 | 27,935; 28,851; 25,488 |
+
+`other-stamps` also went from a p99 of 22 to 27 ms to 60 to 78, with a longest wait of 0.22 s. It makes three inserts after its locks, so [assuming nothing after a wait](no-premise-after-a-wait.md) is the likely cause. That was not traced.
+
+Increments of a hot row by a function or a trigger, under a statement that reads a table, ran at half their rate in one short run on shared cores. They [now lock at once](bugs/waiters-snapshot-moves-after-a-grant.md).
