@@ -30,3 +30,13 @@ In the last run of `44acc789` the machine waited longest for its host's cores.
 `other-stamps` also went from a p99 of 22 to 27 ms to 60 to 78, with a longest wait of 0.22 s. It makes three inserts after its locks, so [assuming nothing after a wait](no-premise-after-a-wait.md) is the likely cause. That was not traced.
 
 Increments of a hot row by a function or a trigger, under a statement that reads a table, ran at half their rate in one short run on shared cores. They [now lock at once](bugs/waiters-snapshot-moves-after-a-grant.md).
+
+## `journal` between `0f2cabe1` and `69d893fa`
+
+It had been seen to fall from over 51,000 a second to under 38,000. Taking turns with 480 clients for 8 s on 24 nodes, the two plain builds differ by only 9%, and no stall is the reason for that. Longer runs were not made.
+The longest waits are short, the machine is as busy, and each transfer takes more of the nodes' CPU.
+
+| | A second | Longest wait in ms | Nodes' user µs |
+|---|---|---|---|
+| `0f2cabe1` | 45,619; 48,792; 48,099 | 39; 30; 33 | 270; 265; 258 |
+| `69d893fa` | 42,701; 43,624; 45,778 | 52; 48; 47 | 320; 312; 300 |

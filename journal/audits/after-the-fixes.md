@@ -10,7 +10,10 @@ The last change to the product is `81a8fa57`. It and the one before, on a deferr
 | What ran | On | Outcome |
 |---|---|---|
 | The review's ten campaigns, with 3.2 million requests, and its checker's self-test | `f1641809` | All passed |
-| The review's 214 reproductions | `f1641809` | See below |
+| The twelve added campaigns of that record, with 2.3 million requests: drifting clocks, wrong secrets, power cuts, zones, a standby | `81a8fa57` | All passed |
+| Stores, archives, slots, prepared transactions and a standby that `69d893fa` left, killed or stopped under load, also with a lost disk | `81a8fa57` | All opened whole |
+| `scripts/demo` in a fresh clone | `81a8fa57` | Passed |
+| The review's 214 reproductions | `f1641809` | 208 right, 3 show a bug, 3 gave no verdict |
 | Its 236 of earlier bugs | `96cba487` | All right |
 | `scripts/replay-regression`, in a debug build | before `4af057a9` | Passed, with 92 and 113 other errors as before |
 | 2,660 fresh seeds of the simulator, from 7,100,000, in all five modes | `81a8fa57` | Two failed |
@@ -23,7 +26,7 @@ The last change to the product is `81a8fa57`. It and the one before, on a deferr
 | `stores/paused_store_then_a_death.py` | A known issue |
 | `moving/way_out_stops_at_role_postgres.py` and `way_back_diverges_after_a_schema_change.py` | They follow the old manual. [A second reader](changed-tests-4.md) accepted their successors |
 | `stores/leader_with_a_bad_disk_stops_healing.py`: no verdict, in three runs of three | Its full disk no longer uses up the store's reserve in time, so those cases never begin. We did not trace why. Its case of a hung disk is right |
-| `copies/full_disks_refuse_to_roll_back…` and `feed/increments_of_many_wide_rows…`: no verdict once | In their controls, on a busy machine: the disks did not stay full, and a node was evicted. Both were right on `0724d482` |
+| `copies/full_disks_refuse_to_roll_back…` and `feed/increments_of_many_wide_rows…`: no verdict once | In their controls, on a busy machine: the disks did not stay full, and a node was evicted. Both were right on `0724d482`, and when run again on `81a8fa57` |
 | `feed/load_in_flight_misses_a_new_slot.py`: no verdict once, on `0724d482` | A slot was still active (55006). Right in both later runs |
 | Seeds 7101425 and 7100007 (`--chains`), both `--stack full` | No commit while two zones are cut apart. In the second, the stores' leader restarts and no other is elected. That may be the simulator's stand-in for Raft. Not traced, and a known issue |
 | Two tests of `wide_rows.rs`, in a full run on `2ba383f8` | [A bug, fixed](../bugs/lock-intents-outran-the-stores.md) |

@@ -2,7 +2,7 @@
 
 Area: moving. Kind: stop. Outcome: fixed.
 
-Found by a test of [the first fix](vacuum-full-ends-the-import.md): `moving/chore_at_the_source_ends_the_import.py`. The table had no TOAST table, and a column that was added with a default and had lost it.
+Found by a test of [the first fix](vacuum-full-ended-an-import.md): `moving/chore_at_the_source_ends_the_import.py`. The table had no TOAST table, and a column that was added with a default and had lost it.
 
 **Cause.** After a second rewrite, the source's catalog no longer shows whether the first was VACUUM FULL or ALTER TYPE ... USING. The import assumed the worse.
 
