@@ -43,4 +43,4 @@ No new test is without a check. One admission of `admissions.rs`, on a foreign k
 
 The crowd is on two nodes, `kept_locks.rs` has the case of a node's death, `passwords.rs` has `set_config`, and CI runs seeds 0 to 20 of `--steady`.
 The outage's test waits for its node, the cancel's test has four times as long, and the key share's makes a check in each round. The deleted scripts on LOCK TABLE and on the pool's logins were run once more, and were right.
-The other laxer points stand.
+The exception has left `guarantees.md` again, and is a known issue. The other laxer points stand.
