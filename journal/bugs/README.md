@@ -4,7 +4,7 @@ One file for each bug: how it showed, what caused it, how it was fixed and which
 
 The kinds, worst first: **loss** of data that was confirmed as saved, or of a commit's atomicity; a **security** hole; a **wrong** answer
 or a broken constraint; a crash or hang (**stop**); another broken **promise**. A bug is *refused* if its feature now gets 0A000, and
-*left* if it is among [the known issues](../../README.md#known-issues). The scripts that the files name are those of outside reviews of
+*left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
 Of 883: 853 fixed, 9 refused, 8 left, 13 no bug.
