@@ -63,10 +63,19 @@ def choose(requests: list[str], shared: str) -> list[Case]:
         settings, own = catalog[name], assignments(words)
         if unknown := own.keys() - settings.keys():
             raise BenchmarkError(f"{name} has no setting {min(unknown)}; it has {', '.join(sorted(settings))}")
-        cases.append(Case(request, settings | {key: common[key] for key in common if key in settings} | own))
+        cases += variants(Case(request, settings | {key: common[key] for key in common if key in settings} | own))
     if unused := [key for key in common if all(key not in case.settings for case in cases)]:
         raise BenchmarkError(f"none of these cases has a setting {unused[0]}")
     return cases
+
+
+def variants(case: Case) -> list[Case]:
+    """A case for each value of the setting that `each` names."""
+    key = case.text("each")
+    if len(values := case.text(key).split(",")) == 1:
+        return [case]
+    name = shlex.join(word for word in shlex.split(case.name) if not word.startswith(f"{key}="))
+    return [Case(f"{name} {key}={value}", case.settings | {key: value}) for value in values]
 
 
 def assignments(words: list[str]) -> dict[str, str]:

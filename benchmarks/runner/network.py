@@ -5,6 +5,7 @@ these processes read it, and to which they write it back when it is due. The ker
 kernels of virtual machines and containers are built without it.
 """
 
+import ctypes
 import fcntl
 import multiprocessing
 import os
@@ -15,7 +16,8 @@ import struct
 import sys
 import time
 from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from statistics import median
 
@@ -28,6 +30,7 @@ MTU, BATCH = 60_000, 16
 SHORT_ROUND_TRIP_US, LEAST_CORES_TO_POLL, POLL_SECONDS = 1000, 16, 0.005
 MARKS = {0: 0}
 """How to mark a packet so that its round trip takes so many milliseconds more."""
+IS_SUSPENDED = multiprocessing.RawValue(ctypes.c_bool, False)
 
 
 def enter_namespace() -> None:
@@ -48,6 +51,16 @@ def add_round_trip(microseconds: int) -> int:
     return round((time_round_trip() - before) * 1e6)
 
 
+@contextmanager
+def undelayed() -> Iterator[None]:
+    """For what is not measured. At 70 ms, thousands of clients would take minutes to log in, or to leave a queue."""
+    was, IS_SUSPENDED.value = IS_SUSPENDED.value, True
+    try:
+        yield
+    finally:
+        IS_SUSPENDED.value = was
+
+
 def prepare_delay(round_trip_ms: int) -> None:
     if round_trip_ms not in MARKS:
         add_delay_line(1000 * round_trip_ms, MARKS.setdefault(round_trip_ms, len(MARKS)))
@@ -66,7 +79,7 @@ def add_delay_line(round_trip_us: float, mark: int = 0) -> None:
     processes.run(f"ip link set {device} mtu {MTU} txqueuelen 10000 up".split())
     processes.run(f"tc filter add dev lo egress protocol ip {which} action mirred egress redirect dev {device}".split())
     for queue in queues:
-        arguments = queue, round_trip_us / 2e6, polls
+        arguments = queue, round_trip_us / 2e6, polls, not mark
         multiprocessing.get_context("fork").Process(target=hold, args=arguments, daemon=True).start()
 
 
@@ -77,7 +90,7 @@ def open_queue(device: str) -> int:
     return queue
 
 
-def hold(queue: int, seconds: float, polls: bool) -> None:
+def hold(queue: int, seconds: float, polls: bool, can_be_suspended: bool) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     os.setpgid(0, 0)  # so that it outlives a Ctrl-C, while the servers stop
     last_packet = 0.0
@@ -93,9 +106,10 @@ def hold(queue: int, seconds: float, polls: bool) -> None:
         patience = max(0, packets[0][0] - now) if packets else 1
         if select.select([queue], [], [], 0 if polls and now - last_packet < POLL_SECONDS else patience)[0]:
             last_packet = time.monotonic()
+            delay = 0 if can_be_suspended and IS_SUSPENDED.value else seconds
             with suppress(BlockingIOError):
                 for _ in range(BATCH):
-                    packets.append((time.monotonic() + seconds, os.read(queue, MTU)))
+                    packets.append((time.monotonic() + delay, os.read(queue, MTU)))
         while packets and packets[0][0] <= time.monotonic():
             os.write(queue, packets.popleft()[1])
 

@@ -3,9 +3,12 @@
 import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 from .cases import BenchmarkError
+
+SETTLING_SECONDS, LEAST_SECONDS_TO_DECAY = 5, 15
 
 
 @dataclass
@@ -44,6 +47,14 @@ class Step:
     def cpu_us(self, *roles: str) -> float:
         """An abridged result has only the sum. So it is with frames."""
         return sum(self.cost(name, *roles) for name in ("user_us", "kernel_us", "cpu_us"))
+
+    def endurance(self) -> str:
+        """Whether the rate of a long step lasted. A collapse can take half a minute to begin, and hide in a mean."""
+        rates = [second["tps"] for second in self.timeline]
+        if len(rates) < LEAST_SECONDS_TO_DECAY:
+            return ""
+        last, worst = rates[-(len(rates) // 3) :], min(rates[SETTLING_SECONDS:])
+        return f"last {len(last)} s {mean(last):,.0f}/s, worst second {worst:,.0f}"
 
     def frames(self) -> float:
         return sum(self.cost(name, "nodes") for name in ("peer_sent_frames", "sibling_frames", "frames"))

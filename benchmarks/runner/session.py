@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from . import faults, processes, show
+from . import faults, network, processes, show
 from .cases import BenchmarkError, Case
 from .drivers.backup import Backup
 from .drivers.driver import Driver
@@ -38,7 +38,8 @@ def run(server: Server, cases: list[Case], options: Namespace) -> Iterator[Resul
         scratch = Path(name).absolute()
         scratch.chmod(0o755)  # PostgreSQL may run as another user
         try:
-            server.start(Site(scratch / "data", options.port, options.tls), cases[0])
+            with network.undelayed():
+                server.start(Site(scratch / "data", options.port, options.tls), cases[0])
             for case in cases:
                 print(f"{case.name} on {server.label}", flush=True)
                 trial = Trial(
@@ -84,7 +85,8 @@ def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) 
     if needs_load:
         faults.prepare(trial)
         began = time.monotonic()
-        driver.load()
+        with network.undelayed():
+            driver.load()
         result.load_seconds = round(time.monotonic() - began, 1)
         print(f"  loaded in {result.load_seconds} s", flush=True)
     else:
@@ -99,7 +101,8 @@ def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) 
     time.sleep(case.number("settle"))
 
     def stored() -> int:
-        return int(trial.sql(case.text("stored"), endpoint=-1)[0])
+        with network.undelayed():
+            return int(trial.sql(case.text("stored"), endpoint=-1)[0])
 
     before = stored() if case.text("stored") else None
     for step in driver.steps():
@@ -108,4 +111,5 @@ def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) 
     acknowledged, abandoned = sum(it.committed for it in result.steps), sum(it.abandoned for it in result.steps)
     if before is not None and not acknowledged <= (new := stored() - before) <= acknowledged + abandoned:
         result.wrong.append(f"{acknowledged} transactions were acknowledged, but {new} are stored")
-    result.wrong += [f"it is not so that {check}" for check in driver.audit()]
+    with network.undelayed():
+        result.wrong += [f"it is not so that {check}" for check in driver.audit()]

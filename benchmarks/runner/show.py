@@ -26,10 +26,13 @@ def lines(step: Step, is_verbose: bool, bursts: int) -> list[str]:
             f"{step.clients} clients: {step.tps:,.0f}/s" + f"  ms: {waits}" * bool(waits),
             "  " + cpu_and_counts(step),
         ]
+    if endurance := step.endurance():
+        found.append(f"  {endurance}")
     if step.notes or step.errors:
         found.append("  " + "; ".join(step.notes + [f"ERROR {error}" for error in step.errors]))
-    if is_verbose:
+    if is_verbose or endurance:
         found.append("  rate/p99 by second: " + " ".join(f"{it['tps']:.0f}/{it['p99_ms']:.0f}" for it in step.timeline))
+    if is_verbose:
         found += [f"  cores: {line}" for line in step.threads]
         found += [f"  {name} {value:g}" for name, value in step.costs.items()]
     if bursts and (seconds := sorted(enumerate(step.timeline, 1), key=lambda it: it[1]["p99_ms"])):

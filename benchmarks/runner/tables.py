@@ -44,6 +44,7 @@ def describe_rate(run: Result) -> str:
     step = run.best()
     p99 = f"{step.waits_ms['p99']:.1f}" if "p99" in step.waits_ms else "?"
     remarks = ", over the limit" * (not run.is_in_time(step)) + f", host kept {step.stolen:.0%}" * (step.stolen > 0.03)
+    remarks += f", {endurance}" if (endurance := step.endurance()) else ""
     return f"{step.tps:,.0f} ({p99}, {step.clients}){remarks}"
 
 

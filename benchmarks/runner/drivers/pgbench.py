@@ -8,11 +8,11 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
 
-from .. import processes
+from .. import network, processes
 from ..cases import BenchmarkError
 from ..costs import SystemCalls
 from ..results import Step, percentiles
@@ -56,7 +56,9 @@ class Stream:
         is_counted = bool(self.trial.case.text("transactions"))
         with ExitStack() as stack:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=self.trial.scratch)))
-            outputs = []
+            outputs, logins = [], stack.enter_context(ExitStack())
+            if not is_counted:
+                logins.enter_context(network.undelayed())
             for endpoint, clients in enumerate(self.trial.clients_by_endpoint(self.clients)):
                 outputs.append(folder / f"output{endpoint}")
                 file, environment = stack.enter_context(outputs[-1].open("w")), self.trial.environment(endpoint)
@@ -65,10 +67,12 @@ class Stream:
             for run, output in zip(self.runs, outputs, strict=True):
                 while not is_counted and run.poll() is None and "progress:" not in output.read_text():
                     time.sleep(0.02)
+            logins.close()
             if all(run.returncode for run in self.runs):
                 raise BenchmarkError(outputs[0].read_text().strip()[:400])
             time.sleep(0 if is_counted else max(0, self.trial.case.number("warmup") - 1))
             yield [run.pid for run in self.runs]
+            stack.enter_context(network.undelayed())
             for run in [] if is_counted else self.runs:
                 run.send_signal(signal.SIGALRM)  # as if its time were over
             for run in self.runs:
@@ -101,7 +105,8 @@ class Stream:
         for waits in (seconds[second] for second in range(int(ended - began))):
             step.timeline.append({"tps": len(waits) / self.share_logged, "p99_ms": percentiles(waits).get("p99", 0)})
         step.notes = [f"{count} retries" for count in [total("total number of retries")] if count]
-        step.errors = [f"{count} transactions failed" for count in [total("of failed transactions")] if count]
+        if self.trial.case.number("tries"):  # with no limit, only the end of the run makes a client give up
+            step.errors = [f"{count} transactions failed" for count in [total("of failed transactions")] if count]
         if any(run.returncode for run in self.runs):
             step.errors += re.findall(r"error: .*", self.printed)[:1] or ["pgbench failed"]
         return step
@@ -127,8 +132,11 @@ class Pgbench(Ladder):
     def run_once(self, clients: int) -> Step:
         window, stream = Window(self.trial), Stream(self.trial, clients)
         is_counted, began = bool(self.case.text("transactions")), time.time()
-        modest = self.modest_stream()
-        with modest.flowing() if modest else nullcontext(), stream.flowing() as pids:
+        others = self.other_streams()
+        with ExitStack() as stack:
+            for other in others.values():
+                stack.enter_context(other.flowing())
+            pids = stack.enter_context(stream.flowing())
             with window.open(pids) as meter:
                 if is_counted:
                     for run in stream.runs:
@@ -138,14 +146,23 @@ class Pgbench(Ladder):
             calls = SystemCalls(self.trial.server, self.trial.counts_system_calls and not is_counted)
         step = stream.describe(began if is_counted else meter.began, meter.ended)
         calls.charge(step, stream.count_between)
-        if modest:
-            theirs = modest.describe(meter.began, meter.ended)
-            step.waits_ms |= {f"modest {name}": theirs.waits_ms.get(name, 0) for name in ("p50", "p99")}
+        for name, other in others.items():
+            theirs = other.describe(meter.began, meter.ended)
+            step.waits_ms |= {f"{name} {share}": theirs.waits_ms.get(share, 0) for share in ("p50", "p99")}
+            step.notes.append(f"{name} {theirs.tps:,.0f}/s")
             step.committed += theirs.committed
-            step.errors += theirs.errors + ["the modest clients got nothing done"] * (not theirs.tps)
+            step.errors += theirs.errors + [f"the {name} clients got nothing done"] * (not theirs.tps)
         return window.charge(step)
 
-    def modest_stream(self) -> Stream | None:
-        clients = int(self.case.number("modest"))
-        settings = self.case.settings | {"rate": clients * MODEST_RATE_EACH, "sample": 1, "transactions": ""}
-        return Stream(replace(self.trial, case=replace(self.case, settings=settings)), clients) if clients else None
+    def other_streams(self) -> dict[str, Stream]:
+        """Clients whose figures are shown apart, by the setting that counts them."""
+        changes: dict[str, dict[str, object]] = {
+            "modest": {"rate": self.case.number("modest") * MODEST_RATE_EACH},
+            "company": {"rate": "", "script": self.case.steps("company_script") or self.case.steps("script")},
+        }
+        streams = {}
+        for name, own in changes.items():
+            if clients := int(self.case.number(name)):
+                case = replace(self.case, settings=self.case.settings | own | {"sample": 1, "transactions": ""})
+                streams[name] = Stream(replace(self.trial, case=case), clients)
+        return streams

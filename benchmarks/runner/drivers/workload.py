@@ -3,8 +3,9 @@
 import json
 import subprocess
 import threading
+import time
 
-from .. import processes
+from .. import network, processes
 from ..cases import BenchmarkError
 from ..results import Step
 from ..window import Window
@@ -27,7 +28,7 @@ class Workload(Ladder):
     def run(self, clients: int) -> Step:
         if self.trial.uses_tls:
             raise BenchmarkError("`tidepool workload` does not speak TLS; use the case payday")
-        window, said, is_warm = Window(self.trial), [], threading.Event()
+        window, said, has_begun, is_warm = Window(self.trial), [], threading.Event(), threading.Event()
         environment, pipe = self.trial.environment(), subprocess.PIPE
         unmeasured = window.faults.harmed_endpoints() if self.case.text("healthy_only") else []
         command = self.command(clients, unmeasured)
@@ -36,15 +37,22 @@ class Workload(Ladder):
             def listen() -> None:
                 for line in generator.stderr or []:
                     said.append(line)
+                    if line.startswith("second"):  # the heading
+                        has_begun.set()
                     if line.split()[:1] == ["0"]:  # the last second of the warm-up
                         is_warm.set()
+                has_begun.set()
                 is_warm.set()
 
             (listener := threading.Thread(target=listen, daemon=True)).start()
+            with network.undelayed():
+                has_begun.wait()
             is_warm.wait()
             if generator.poll() is None:  # its connections close at the very end
                 window.hold([generator.pid], self.case.number("seconds") - 0.3)
-            printed = generator.stdout.read() if generator.stdout else ""
+                time.sleep(0.3)
+            with network.undelayed():
+                printed = generator.stdout.read() if generator.stdout else ""
             generator.wait()
             listener.join()
         if not printed:

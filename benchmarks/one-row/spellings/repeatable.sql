@@ -1,0 +1,5 @@
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+UPDATE accounts SET balance = balance - 1 WHERE id = :a;
+INSERT INTO entries (account, amount) VALUES (:a, 1);
+UPDATE hot SET balance = balance + 1, version = version + 1 WHERE id = 1;
+COMMIT;
