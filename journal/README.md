@@ -129,6 +129,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One node, one runtime](one-runtime.md)
 - [The node is the unit](the-node-is-the-unit.md)
 - [What helped on separate machines, and what did not](separate-machines.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [The first figures from separate machines](first-scaling-figures.md)
 
 ## SQL
