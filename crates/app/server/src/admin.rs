@@ -74,6 +74,8 @@ pub(crate) enum ForNode {
     QueuedRows,
     /// `bool`
     IsStaying,
+    /// `Result<String, String>`: how its switches stand after these changes, or why it made none.
+    TurnShortcuts(String),
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(

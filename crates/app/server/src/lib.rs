@@ -39,7 +39,7 @@ pub use init::{Initialized, init};
 pub use margin::Healing;
 pub use metrics::Histogram;
 pub use node::run_node;
-pub use operate::{accept_loss, drain, upgrade};
+pub use operate::{accept_loss, drain, turn_shortcuts, upgrade};
 pub use operator::{Basis, Mark, Operator, Overlap, Piece, Turn, standby_time};
 pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address};
 pub use process::{StopSignals, reserve_descriptors};

@@ -1,7 +1,9 @@
 //! An operator's commands to a running cluster.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tidepool_base::{Format, StoreId};
 use tidepool_membership::{Command, State};
@@ -85,6 +87,27 @@ pub async fn drain(options: &ClusterOptions, name: &str) -> Result<bool, ServerE
         }
         sleep(POLL).await;
     }
+}
+
+/// Has every node make `changes` to its [`Shortcuts`](tidepool_base::Shortcuts), which last until it stops.
+/// Returns each one's name, and how its switches then stand.
+pub async fn turn_shortcuts(
+    options: &ClusterOptions,
+    changes: &str,
+) -> Result<Vec<(String, String)>, ServerError> {
+    let (secret, state): (_, State) =
+        (options.admission()?, ask_leader(options, || ForStore::Commit(None)).await?);
+    let nodes =
+        BTreeMap::from_iter(state.view.members.iter().map(|it| (&it.name, &it.peer_address)));
+    let turns = nodes.into_iter().map(async |(name, address)| {
+        let question = ForNode::TurnShortcuts(changes.to_owned());
+        match ask_node::<Result<String, String>>(address, &secret, question).await? {
+            Ok(shortcuts) => Ok((name.clone(), shortcuts)),
+            Err(reason) => Err(ServerError::Refused(format!("{name} refuses: {reason}"))),
+        }
+    });
+    // One failure must not cancel the other requests.
+    join_all(turns).await.into_iter().collect()
 }
 
 /// Tells the stores that wait to go on without those in `without`, or if there are none, though several have lost

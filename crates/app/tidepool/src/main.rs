@@ -8,6 +8,7 @@ mod local;
 mod log_writer;
 mod operate;
 mod processes;
+mod shortcuts;
 mod whereabouts;
 mod workload;
 
@@ -54,6 +55,9 @@ enum Command {
     /// Tell the stores when the node that started this has ended
     #[command(hide = true)]
     Watcher(ClusterOptions),
+    /// List the shortcuts, or turn some on every running node; for benchmarks and tests
+    #[command(hide = true)]
+    Shortcuts(shortcuts::Turn),
     /// Have a node hand its pages to the others and exit, which spares them a recovery
     Drain(operate::Drain),
     /// Start to use a new release's format, once every process runs it; there is no way back
@@ -84,7 +88,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    if let Err(error) = environment::check(&Arguments::command()) {
+    if let Err(error) = environment::check(&Arguments::command()).and_then(|()| shortcuts::set()) {
         eprintln!("error: {error}");
         return ExitCode::FAILURE;
     }
@@ -103,6 +107,7 @@ fn main() -> ExitCode {
         Command::Watcher(options) => processes::watcher(options),
         Command::Status(status) => status.run(),
         Command::Console(console) => console.run(),
+        Command::Shortcuts(turn) => turn.run(),
         Command::Drain(drain) => drain.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),

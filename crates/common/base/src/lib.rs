@@ -1,5 +1,5 @@
 //! The words that every layer of tidepool shares. Nothing here does I/O, and only the tests'
-//! [`switches`] and the hints of a [`Footprint`] keep state.
+//! [`switches`], those of the [`shortcuts`] and the hints of a [`Footprint`] keep state.
 
 mod apart;
 pub mod control;
@@ -12,6 +12,7 @@ mod key_map;
 pub mod log_progress;
 mod prefetch;
 mod row;
+pub mod shortcuts;
 pub mod storage;
 pub mod switches;
 mod time;
@@ -26,5 +27,6 @@ pub use key::{Key, KeyRange};
 pub use key_map::KeyMap;
 pub use prefetch::prefetch;
 pub use row::{Field, Fields, Row, RowBatch, is_intent};
+pub use shortcuts::{Shortcut, Shortcuts};
 pub use time::Moment;
 pub use varint::Varint;

@@ -15,7 +15,7 @@
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use tidepool_base::storage::{PageVersion, StoredPage};
-use tidepool_base::{Change, Key, KeyRange, PageId, Timestamp, mark, planted};
+use tidepool_base::{Change, Key, KeyRange, PageId, Shortcut, Timestamp, mark, planted};
 use tidepool_btree::{Body, KeyFilter, Leaf, Page};
 use tidepool_protocol::Premise;
 
@@ -192,6 +192,7 @@ impl Pool {
         let is_certain = stored.takes_deltas && stored.version.epoch >= site.era;
         if owned.remnant != Remnant::Nothing
             && is_certain
+            && Shortcut::HollowPages.is_on()
             && site.homes.of(id) == site.me
             && let Some(leaf) = page.leaf()
         {

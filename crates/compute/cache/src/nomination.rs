@@ -10,7 +10,7 @@
 //! answers no earlier nominee. To monitoring and to the search for deadlocks, a nominee is still a waiter.
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Key, PageId, TransactionId, mark, planted};
+use tidepool_base::{Key, PageId, Shortcut, TransactionId, mark, planted};
 use tidepool_btree::Leaf;
 use tidepool_protocol::Premise;
 
@@ -55,7 +55,9 @@ impl Nominee {
 impl RowLocks {
     /// Nominates the first waiter, if nothing but one open transaction's reservations is in its way.
     pub fn nominate(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) -> Option<()> {
-        let first = self.waiters.front().filter(|it| self.nominee.is_none() && !it.is_upgrade)?;
+        let first = self.waiters.front().filter(|it| {
+            self.nominee.is_none() && !it.is_upgrade && Shortcut::Nomination.is_on()
+        })?;
         let (caller, want) = (first.operation.caller(), first.want());
         let (Premise::Allows { increment, is_exclusive: true }, Handover::Takes) =
             (&want.premise, want.handover)

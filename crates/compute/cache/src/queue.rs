@@ -14,7 +14,7 @@
 //! retired leaf's range before that. The retiring leaf first makes sure that its grants have arrived
 //! (`sharers.rs`), or one could come after its heir's revocation.
 
-use tidepool_base::{Incarnation, Key, KeyRange};
+use tidepool_base::{Incarnation, Key, KeyRange, Shortcut};
 
 use crate::contents::Contents;
 use crate::message::{Action, Message, Operation, Outcome};
@@ -48,7 +48,7 @@ impl Pool {
                     locks.is_empty() && locks.first_free_row(&page.range, *mode, page).is_none();
                 let right = page.right;
                 *range = rest;
-                if is_vacant {
+                if is_vacant && Shortcut::Vacancies.is_on() {
                     self.grant_vacancy(site, index, caller.transaction.node);
                 }
                 return Some((operation, right));

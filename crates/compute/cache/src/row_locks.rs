@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, Row, Timestamp, TransactionId, planted};
+use tidepool_base::{Key, Row, Shortcut, Timestamp, TransactionId, planted};
 use tidepool_btree::Leaf;
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, LockedRow, Premise};
@@ -355,7 +355,10 @@ impl RowLocks {
     pub fn place_in_queue(&self, transaction: TransactionId, want: &Want) -> usize {
         let end = self.waiters.len();
         let Premise::Allows { is_exclusive: kind, .. } = want.premise else { return end };
-        if kind && let Some(place) = self.place_in_cohort(transaction) {
+        if kind
+            && Shortcut::Cohorts.is_on()
+            && let Some(place) = self.place_in_cohort(transaction)
+        {
             return place;
         }
         let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();

@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::{Key, Moment, PageId};
+use tidepool_base::{Key, Moment, PageId, Shortcut};
 use tidepool_btree::{Link, Page, ROOT, Stride};
 
 use crate::config::Placement;
@@ -120,7 +120,11 @@ impl Tails {
         }
         // A bulk load claims gaps, which must not be cut.
         let has_gaps = contents.locks.gap_starts().next().is_some();
-        if usage.splits_to_skip > 0 || has_gaps || id.number == ROOT {
+        if usage.splits_to_skip > 0
+            || has_gaps
+            || id.number == ROOT
+            || !Shortcut::SplitTails.is_on()
+        {
             return None;
         }
         let plan = match plan {

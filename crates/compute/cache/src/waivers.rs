@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Incarnation, PageId, TransactionId, TreeId, mark, planted};
+use tidepool_base::{Incarnation, PageId, Shortcut, TransactionId, TreeId, mark, planted};
 use tidepool_btree::{Horizon, Page};
 
 use crate::message::{Action, Location, Message, Operation};
@@ -326,6 +326,7 @@ impl PageCache {
         let least_claims = quiet_rounds.saturating_mul(homes.shard_count() as u64) / 4;
         let is_worth_it = |(tree, record): &(&TreeId, &Record)| {
             record.blind_claims > least_claims
+                && Shortcut::Waivers.is_on()
                 && **tree >= TreeId::FIRST_UNRESERVED
                 && !matches!(waivers.stages.get(tree), Some(Stage::Waiving))
                 && is_unused(record)

@@ -1,5 +1,7 @@
 //! How busy a shard has been lately, which decides what is worth a frame or an append of its own.
 
+use tidepool_base::Shortcut;
+
 use crate::metrics::Metrics;
 
 /// How much of the averages each tick makes up.
@@ -52,20 +54,37 @@ impl Traffic {
         self.is_busy = operations >= (shards / 2).max(LEAST_BUSY_OPERATIONS) as f32;
         self.is_thin = shards >= LEAST_SHARDS_TO_SHARE_A_LOG
             && commits <= MOST_THIN_COMMITS.min(MOST_SHARED_COMMITS / shards as f32);
+        self.pretend();
+    }
+
+    /// Lets a test of any size reach either side of each threshold.
+    fn pretend(&mut self) {
+        if Shortcut::SeemBusy.is_on() {
+            (self.is_busy, self.is_thin) = (true, true);
+        } else if Shortcut::SeemIdle.is_on() {
+            self.is_busy = false;
+        }
+        if Shortcut::SeemCrowded.is_on() {
+            (self.is_thin, self.is_backlogged) = (false, true);
+        }
     }
 
     /// Whether every node can expect a frame within a tick, if all `siblings` are as busy.
     pub fn keeps_channels_busy(&self, siblings: usize, nodes: usize) -> bool {
-        self.operations.value * siblings as f32 >= (nodes / 2).max(LEAST_BUSY_OPERATIONS) as f32
+        let least = (nodes / 2).max(LEAST_BUSY_OPERATIONS) as f32;
+        Shortcut::SeemBusy.is_on()
+            || self.operations.value * siblings as f32 >= least && !Shortcut::SeemIdle.is_on()
     }
 
     pub fn favours_waivers(&self) -> bool {
-        !self.is_backlogged && self.commits.value <= MOST_WAIVING_COMMITS
+        Shortcut::Waivers.is_on()
+            && !self.is_backlogged
+            && self.commits.value <= MOST_WAIVING_COMMITS
     }
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.
     pub fn favours_sharing_a_log(&self) -> bool {
-        self.is_thin_and_busy() && !self.some_log_is_long
+        self.is_thin_and_busy() && !self.some_log_is_long && Shortcut::SharedLog.is_on()
     }
 
     /// Whether it has so much to send that frames are worth saving, and yet so little that each message is a frame.

@@ -26,6 +26,7 @@ use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
+use tidepool_base::Shortcuts;
 use tidepool_base::switches::{Marks, Planted};
 
 pub use check::Violation;
@@ -33,18 +34,31 @@ pub use shape::{Shape, Stack};
 pub use sweep::{Summary, sweep};
 
 use crate::director::Director;
+use crate::random::Random;
 use crate::sql::Timers;
 use crate::tasks::Handle;
 use crate::world::World;
 
+const POLLS_PER_TURN: usize = 500;
+
 /// Runs one seed. With `trace`, prints all that happens.
 pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     let (_bug, marks) = (shape.planted.map(Planted::new), Marks::start());
+    let shortcuts = shape.shortcuts.set_for_thread();
+    // With a generator of their own, turns change the course of a run only by their effects.
+    let mut turns = shape.turns_shortcuts.then(|| Random::new(shape.seed.rotate_left(24) ^ 10));
+    let mut turn = || {
+        if let Some(random) = &mut turns
+            && random.below(POLLS_PER_TURN) == 0
+        {
+            shortcuts.turn_like(Shortcuts::drawn(random.below(1 << 30) as u64));
+        }
+    };
     let world = Handle::new(World::new(shape.clone(), trace));
     let timers = shape.sql.is_some().then(Timers::new);
     let _context = timers.as_ref().map(|timers| timers.runtime.enter());
-    let played =
-        catch_unwind(AssertUnwindSafe(|| play(&world, timers.as_ref()))).unwrap_or_else(|panic| {
+    let played = catch_unwind(AssertUnwindSafe(|| play(&world, timers.as_ref(), &mut turn)))
+        .unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
             let detail =
                 text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();
@@ -62,7 +76,7 @@ pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     })
 }
 
-fn play(world: &Handle, timers: Option<&Timers>) -> check::Verdict {
+fn play(world: &Handle, timers: Option<&Timers>, mut before_poll: impl FnMut()) -> check::Verdict {
     let verdict = Rc::new(RefCell::new(None));
     let (director, result) = (Director::new(world.clone()), verdict.clone());
     world.spawn(None, async move {
@@ -72,6 +86,7 @@ fn play(world: &Handle, timers: Option<&Timers>) -> check::Verdict {
     loop {
         let task = world.with(World::run_until_a_task_wakes)?;
         timers.inspect(|timers| timers.advance_to(world.now()));
+        before_poll();
         world.poll(task);
         if let Some(verdict) = verdict.take() {
             return verdict;

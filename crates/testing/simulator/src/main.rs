@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use clap::builder::ArgPredicate;
+use tidepool_base::shortcuts::ShortcutError;
 use tidepool_simulator::planted::{Bug, LIST_PATH, hunt};
 use tidepool_simulator::{Shape, Stack, run, sweep};
 
@@ -43,6 +44,9 @@ struct Arguments {
     /// Let the faults strike a steady load of SQL, and demand that its rate comes back
     #[arg(long, conflicts_with_all = ["sql", "chains", "spills"])]
     steady: bool,
+    /// Turn shortcuts, as in "all=off,escrow=on", or let each seed draw its own with "random"
+    #[arg(long, value_name = "CHANGES", value_parser = shortcuts, conflicts_with = "hunt")]
+    shortcuts: Option<String>,
     /// Switch on this bug of planted-bugs.txt, with the clients that its line names
     #[arg(long, value_name = "BUG", value_parser = Bug::named)]
     plant: Option<Bug>,
@@ -76,8 +80,12 @@ impl Arguments {
         };
         shape.planted = self.plant.as_ref().map(|bug| bug.name);
         shape.seed = seed;
-        shape
+        shape.with_shortcuts(self.shortcuts.as_deref().unwrap_or("")).expect("it was tried")
     }
+}
+
+fn shortcuts(changes: &str) -> Result<String, ShortcutError> {
+    Shape::draw(0, None).with_shortcuts(changes).map(|_| changes.to_owned())
 }
 
 fn main() -> ExitCode {

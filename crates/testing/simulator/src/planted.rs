@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
+use tidepool_base::Shortcuts;
+
 use crate::{Shape, Violation, run, sweep};
 
 pub const LIST_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/planted-bugs.txt");
@@ -38,6 +40,7 @@ impl std::fmt::Display for Seed {
 #[derive(Clone, Debug)]
 pub struct Bug {
     pub name: &'static str,
+    /// Its kind of clients, and after a space any changes to the shortcuts that it needs.
     mode: &'static str,
     seeds: Vec<Seed>,
     description: &'static str,
@@ -64,9 +67,16 @@ impl Bug {
         let (name, mode) = (fields.next()?, fields.next()?);
         let seeds = fields.next()?.split_whitespace().map(Seed::parse);
         let (seeds, description) = (seeds.collect::<Option<_>>()?, fields.next()?);
-        let is_mode =
-            ["engine", "chains", "sql", "spills", "steady", "fuzzer", "stores"].contains(&mode);
-        (is_mode && !description.is_empty()).then_some(Bug { name, mode, seeds, description })
+        let bug = Bug { name, mode, seeds, description };
+        let (clients, shortcuts) = bug.clients_and_shortcuts();
+        let is_mode = ["engine", "chains", "sql", "spills", "steady", "fuzzer", "stores"]
+            .contains(&clients)
+            && Shortcuts::DEFAULT.changed(shortcuts).is_ok();
+        (is_mode && !description.is_empty()).then_some(bug)
+    }
+
+    fn clients_and_shortcuts(&self) -> (&str, &str) {
+        self.mode.split_once(' ').unwrap_or((self.mode, ""))
     }
 
     /// The others are caught by the SQL fuzzer, or by the stores' own tests.
@@ -76,7 +86,8 @@ impl Bug {
 
     /// Gives a shape the bug, and the clients among which it shows.
     pub fn plant(&self, shape: Shape) -> Shape {
-        let mut shape = match self.mode {
+        let (clients, shortcuts) = self.clients_and_shortcuts();
+        let mut shape = match clients {
             "chains" => shape.with_chains(),
             "sql" => shape.with_sql(),
             "spills" => shape.with_spills(),
@@ -84,7 +95,7 @@ impl Bug {
             _ => shape,
         };
         shape.planted = Some(self.name);
-        shape
+        shape.with_shortcuts(shortcuts).expect("its line was checked")
     }
 
     /// Tries the seeds that caught it before.

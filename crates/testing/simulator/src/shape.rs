@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidepool_base::Shortcuts;
+use tidepool_base::shortcuts::ShortcutError;
 use tidepool_node::{CacheConfig, Config, Placement};
 use tidepool_txn::Pushdown;
 
@@ -42,6 +44,9 @@ pub struct Shape {
     pub stack: Stack,
     /// The name of a bug that is switched on.
     pub planted: Option<&'static str>,
+    pub(crate) shortcuts: Shortcuts,
+    /// Whether those that are `Live` are drawn anew now and then.
+    pub(crate) turns_shortcuts: bool,
     pub(crate) weather: Weather,
     /// At the start. Up to two more may join.
     pub(crate) nodes: usize,
@@ -140,6 +145,8 @@ impl Shape {
             seed,
             drawn_from: seed,
             planted: None,
+            shortcuts: Shortcuts::DEFAULT,
+            turns_shortcuts: false,
             stack,
             weather,
             nodes,
@@ -210,6 +217,17 @@ impl Shape {
         shape
     }
 
+    /// Takes a list like `TIDEPOOL_SHORTCUTS`, or `random`: a subset that the seed draws, and in half the seeds draws again and again.
+    pub fn with_shortcuts(mut self, changes: &str) -> Result<Shape, ShortcutError> {
+        if changes == "random" {
+            self.shortcuts = Shortcuts::drawn(self.drawn_from);
+            self.turns_shortcuts = Random::new(self.drawn_from.rotate_left(24) ^ 9).percent(50);
+        } else {
+            self.shortcuts = self.shortcuts.changed(changes)?;
+        }
+        Ok(self)
+    }
+
     pub fn with_times_the_clients(mut self, factor: usize) -> Shape {
         self.workload.clients_per_node *= factor;
         self
@@ -239,8 +257,13 @@ impl Shape {
         let chains = if self.workload.has_chains { " --chains" } else { "" };
         let like = (self.drawn_from != self.seed).then(|| format!(" --like {}", self.drawn_from));
         let plant = self.planted.map(|name| format!(" --plant {name}")).unwrap_or_default();
+        let shortcuts = match self.shortcuts {
+            _ if self.turns_shortcuts => " --shortcuts random".to_owned(),
+            Shortcuts::DEFAULT => String::new(),
+            others => format!(" --shortcuts {others}"),
+        };
         format!(
-            "--seed {} --stack {stack}{sql}{chains}{plant}{}",
+            "--seed {} --stack {stack}{sql}{chains}{shortcuts}{plant}{}",
             self.seed,
             like.unwrap_or_default()
         )

@@ -35,6 +35,20 @@ fn the_first_seeds_pass_with_spills() {
     assert_all_pass(40, |seed| Shape::draw(seed, None).with_spills());
 }
 
+/// Each kind of clients in turn, with a subset of the shortcuts. A quarter of the seeds start with none.
+#[test]
+fn the_first_seeds_pass_with_random_shortcuts() {
+    assert_all_pass(240, |seed| {
+        let shape = Shape::draw(seed, None).with_shortcuts("random").unwrap();
+        match seed % 12 {
+            0..4 => shape,
+            4..6 => shape.with_chains(),
+            6 => shape.with_spills(),
+            _ => shape.with_sql(),
+        }
+    });
+}
+
 #[test]
 fn the_rate_comes_back_in_the_first_seeds() {
     assert_all_pass(21, |seed| Shape::draw(seed, None).with_steady_load());
@@ -97,7 +111,8 @@ fn a_longer_queue_of_spilling_transactions_drains_in_time() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
-        for shape in [Shape::draw(seed, None), Shape::draw(seed, None).with_sql()] {
+        let (plain, sql) = (Shape::draw(seed, None), Shape::draw(seed, None).with_sql());
+        for shape in [plain, sql.clone(), sql.with_shortcuts("random").unwrap()] {
             assert_eq!(run(&shape, false), run(&shape, false), "{}", shape.name());
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidepool_base::{Incarnation, Moment, TransactionId};
+use tidepool_base::{Incarnation, Moment, Shortcut, TransactionId};
 use tidepool_net::{Receiver, now, shard_of};
 use tidepool_node::{Kind, Posted, Report, Shard, StorageRoute, Switch};
 use tidepool_store_client::Lane;
@@ -310,6 +310,9 @@ impl Hub {
         // Most answers are only a step of a commit. One that ends a request then wakes its thread a
         // little later, which is worth it only while cores are short.
         let most = if self.vitals.write_interval().is_zero() { Kind::Routine } else { Kind::Brief };
+        if !Shortcut::Borrowing.is_on() {
+            room = 0;
+        }
         posted.0.retain(|&mut (index, kind)| {
             let hub = &hubs[index];
             let is_worth_it =

@@ -52,6 +52,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use parking_lot::Mutex;
+use tidepool_base::Shortcuts;
 use tidepool_base::control::View;
 use tidepool_membership::Death;
 use tidepool_net::{Greeting, Link, Listener, Party, Secret, Service};
@@ -130,6 +131,9 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         let threads = node.hubs.len();
         tracing::info!(name, listen, sql = address, threads, "the node has started");
+        if Shortcuts::current() != Shortcuts::DEFAULT {
+            tracing::warn!("its shortcuts are not as shipped: {}", Shortcuts::current());
+        }
 
         tokio::spawn(node.clone().log_obstacles());
         http::start(http, node.clone(), console, node.clients.tls().clone())?;

@@ -20,6 +20,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidepool_base::Shortcut;
+
 use super::hub::Hub;
 use super::vitals::Load;
 use crate::Relaying;
@@ -156,11 +158,12 @@ impl Pace {
             usage.wake_ups.saturating_sub(before.wake_ups) as f64 / (now - then).as_secs_f64();
         let least = if self.is_choppy { TO_STAY_CHOPPY } else { TO_BECOME_CHOPPY };
         let is_choppy = own.clients > least.0 && own.ran > least.1 && wake_ups > least.2;
-        self.is_choppy = is_choppy && is_alone && self.shares_machine && !is_crowded;
+        let may_rest = Shortcut::Rests.is_on();
+        self.is_choppy = may_rest && is_choppy && is_alone && self.shares_machine && !is_crowded;
         self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
         let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
-        let round = match is_short {
+        let round = match is_short && may_rest {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),
         };
@@ -180,7 +183,7 @@ impl Pace {
         // A hop already waits for the rests of busy threads, so the more there are, the sooner they write.
         let interval = self.node_round.div_f64(threads);
         let write_interval = match own.ran > FULL {
-            _ if is_alone => Duration::ZERO,
+            _ if is_alone || !may_rest => Duration::ZERO,
             true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
             false => interval,
         };

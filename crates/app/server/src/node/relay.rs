@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::thread;
 
-use tidepool_base::Incarnation;
 use tidepool_base::control::View;
+use tidepool_base::{Incarnation, Shortcut};
 use tidepool_net::{Link, Party, Sender};
 use tidepool_node::ends_of;
 use tokio::runtime::{Builder, LocalOptions};
@@ -51,7 +51,7 @@ impl Choice {
     }
 
     pub fn note_crowd(&mut self, has_crowd: bool) {
-        self.is_crowded = has_crowd && self.mode != Relaying::Never;
+        self.is_crowded = has_crowd && self.mode != Relaying::Never && Shortcut::Relay.is_on();
     }
 
     pub fn note_write(&mut self, addressees: usize) {

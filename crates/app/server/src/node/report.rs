@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
+use tidepool_base::Shortcuts;
 use tidepool_net::{Link, now};
 use tidepool_node::{LiveShard, Wait};
 use tidepool_pgwire::{Activity, Delivery, Signal};
@@ -59,6 +60,13 @@ impl Process {
                 admin::answer(link, &(self.sessions(), Vec::from_iter(uses))).await;
             }
             ForNode::Drain => admin::answer(link, &self.drain_if_another_stays().await).await,
+            ForNode::TurnShortcuts(changes) => {
+                let turned = Shortcuts::turn_for_process(&changes).map(|it| it.to_string());
+                if !changes.is_empty() {
+                    tracing::info!(?turned, "asked to turn shortcuts");
+                }
+                admin::answer(link, &turned.map_err(|error| error.to_string())).await;
+            }
             ForNode::IsStaying => admin::answer(link, &self.is_staying()).await,
         }
     }

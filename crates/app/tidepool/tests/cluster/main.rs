@@ -101,6 +101,7 @@ mod stores;
 mod strangers;
 mod stuck_logs;
 mod stuck_pages;
+mod switches;
 mod takeovers;
 mod threads;
 mod thresholds;

@@ -13,7 +13,7 @@
 use std::mem::discriminant;
 use std::ops::Range;
 
-use tidepool_base::{Increment, Moment, Timestamp, TransactionId, TreeId, mark, planted};
+use tidepool_base::{Increment, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
@@ -396,6 +396,7 @@ impl Acquisition {
             }
             let ticket = ticket_at(self.first, index);
             if want.may_be_local()
+                && Shortcut::LocalLocks.is_on()
                 && !asker.held.contains_key(&item.row)
                 && shard.cache.lock_locally(asker.id, ticket, &item.row, &want).is_some()
             {

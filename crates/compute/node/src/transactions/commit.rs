@@ -9,7 +9,8 @@
 
 use smallvec::SmallVec;
 use tidepool_base::{
-    Change, Epoch, Incarnation, KeyRange, Moment, Timestamp, TransactionId, TreeId, mark, planted,
+    Change, Epoch, Incarnation, KeyRange, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark,
+    planted,
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_protocol::{
@@ -514,6 +515,7 @@ impl Transaction {
                         && rows == 1
                         && location.node != shard.me
                         && is_sole_writer()
+                        && Shortcut::FreshRows.is_on()
                         && shard.fresh_rows.note_write(&row, shard.now) =>
                 {
                     let (writer, key, since) = (id, row, shard.now);

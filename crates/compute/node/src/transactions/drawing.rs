@@ -15,7 +15,7 @@
 //! For example, A draws 7 early, but its lock on an account is slow. B takes that account, draws 8
 //! and commits. A's grant now shows B's timestamp, which is above that of A's draw. So A draws 9.
 
-use tidepool_base::{Timestamp, TreeId, planted};
+use tidepool_base::{Shortcut, Timestamp, TreeId, planted};
 use tidepool_cache::Ticket;
 use tidepool_protocol::{Dispensed, Reply, SequenceCall};
 
@@ -35,7 +35,7 @@ pub struct EarlyDraw {
 impl Transaction {
     pub fn draw_early(&mut self, shard: &mut Services, sequence: TreeId) {
         let is_plain = !self.chains.is_in_demand() && !self.chains.is_following();
-        if is_plain && shard.drawing_credit.allows_another() {
+        if is_plain && Shortcut::EarlyDraws.is_on() && shard.drawing_credit.allows_another() {
             let call = self.next_call(sequence, SequenceCall::Draw(1));
             let coordinator = shard.standing.coordinator().expect("an open node has one");
             shard.send(coordinator, Message::Sequence(call.clone()));

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
-    Epoch, Incarnation, Key, Moment, Timestamp, TransactionId, TreeId, mark, planted,
+    Epoch, Incarnation, Key, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted,
 };
 use tidepool_cache::{Action, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::{Dispensed, LockMode, LockedRow, Premise, Reply, Request, SequenceCall};
@@ -155,7 +155,7 @@ impl Transaction {
     ) -> Option<()> {
         let habit = shard.key_habits.0.iter().find(|habit| habit.sequence == sequence)?;
         let &Habit { tree, last_value, streak, was_alone, .. } = habit;
-        let pays = was_alone || shard.traffic.is_thin_and_busy();
+        let pays = Shortcut::DrawnKeys.is_on() && (was_alone || shard.traffic.is_thin_and_busy());
         // One that spills has locks among its intents, which only its own requests name.
         if streak < LEAST_STREAK || !pays || self.writer.is_some() {
             return None;

@@ -24,7 +24,7 @@
 //! predecessor has written its row.
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Incarnation, TransactionId, mark, planted};
+use tidepool_base::{Change, Incarnation, Shortcut, TransactionId, mark, planted};
 use tidepool_cache::{Action, Location, Nomination, Outcome, Ticket};
 use tidepool_protocol::{Commit, Premise, RowKey, Write};
 
@@ -93,7 +93,8 @@ impl Transaction {
         // A tentative commit may go back to being an open transaction, which must have its rows to itself.
         let is_final = !commit.is_tentative && self.closed.is_empty() && !self.pledges();
         let is_chained = commit.may_pass_on || self.chains.is_following();
-        if self.in_demand.is_empty() || !is_final || is_chained || !is_unhindered(commit) {
+        let is_wanted = !self.in_demand.is_empty() && Shortcut::Handover.is_on();
+        if !is_wanted || !is_final || is_chained || !is_unhindered(commit) {
             return;
         }
         self.handover.successors = Some(SmallVec::new());

@@ -3,7 +3,7 @@
 //! A commit asks *early*, beside its claims, which saves it a round trip. It keeps that timestamp
 //! if it lies above the floor of every grant (`compute/cache/src/floor.rs`), and otherwise asks again.
 
-use tidepool_base::{Epoch, Timestamp, planted};
+use tidepool_base::{Epoch, Shortcut, Timestamp, planted};
 use tidepool_cache::Ticket;
 
 use crate::services::Services;
@@ -23,7 +23,7 @@ pub struct Early {
 
 impl Transaction {
     pub fn want_early(&mut self, shard: &mut Services) {
-        if !shard.stamps.early_luck.is_worth_asking() {
+        if !Shortcut::EarlyTimestamps.is_on() || !shard.stamps.early_luck.is_worth_asking() {
             return;
         }
         let ticket = self.take_tickets(1);

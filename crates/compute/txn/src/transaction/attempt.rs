@@ -12,6 +12,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use tidepool_base::Shortcut;
+
 use super::buffer::Step;
 use super::draws::Draws;
 use super::guess::Guess;
@@ -33,6 +35,9 @@ pub(super) struct Attempt {
     pub gate: Option<Rc<Gate>>,
     /// Whether its caller allows premises about rows.
     pub is_speculating: bool,
+    /// As their switches stood when it began to speculate.
+    pub uses_chains: bool,
+    pub uses_forecasts: bool,
     pub waits: Waits,
     pub premises: Premises,
     /// The one premise that never needs a second run.
@@ -118,7 +123,9 @@ impl Transaction {
     /// over, and shows no one any result before [`Self::make_final`].
     pub fn speculate(&self) {
         let state = &mut *self.state();
-        state.attempt.is_speculating = state.spill.is_none();
+        state.attempt.is_speculating = state.spill.is_none() && Shortcut::Premises.is_on();
+        state.attempt.uses_chains = Shortcut::Chains.is_on();
+        state.attempt.uses_forecasts = Shortcut::Forecasts.is_on();
     }
 
     pub fn is_speculating(&self) -> bool {

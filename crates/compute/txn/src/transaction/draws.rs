@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Timestamp, TreeId};
+use tidepool_base::{Shortcut, Timestamp, TreeId};
 
 use super::{Result, Source, Transaction};
 use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
@@ -241,6 +241,7 @@ impl Transaction {
         };
         let expected = self.state().attempt.draws.expected_streak(sequence);
         let most = match streak {
+            _ if !Shortcut::SpareDraws.is_on() => 1,
             _ if streak < expected => expected - streak,
             ..LEAST_STREAK => 1,
             _ => streak.min(MOST_VALUES_PER_DRAW),

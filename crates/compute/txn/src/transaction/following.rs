@@ -42,6 +42,10 @@ impl State {
     }
 
     pub(super) fn may_follow(&self) -> bool {
+        self.attempt.uses_chains && self.may_lock_out_of_order()
+    }
+
+    pub(super) fn may_lock_out_of_order(&self) -> bool {
         self.attempt.is_speculating
             && self.may_escrow()
             && self.attempt.inherited.is_none()
@@ -50,7 +54,7 @@ impl State {
 
     /// One that is open to its client would most likely have to withdraw it.
     pub(super) fn may_forecast(&self) -> bool {
-        self.may_follow() && self.attempt.midway.is_none()
+        self.may_follow() && self.attempt.uses_forecasts && self.attempt.midway.is_none()
     }
 
     /// A return to a rerun point in midway must be able to let go of the row altogether.

@@ -21,7 +21,7 @@
 
 use std::sync::Arc;
 
-use tidepool_base::{KeyRange, Timestamp, TreeId, mark, planted};
+use tidepool_base::{KeyRange, Shortcut, Timestamp, TreeId, mark, planted};
 
 use super::view::Reads;
 use super::{Doubt, Result, Source, Transaction, View};
@@ -125,7 +125,10 @@ impl View {
     /// locks nor writes. Call [`Self::snapshot`] before anyone sees a row of it, unless it has read all it will.
     pub fn guess(&self, habit: &Arc<GuessHabit>) -> bool {
         let is_doubted = || habit.doubt.fade() > 2 * RUNS_PER_FAILURE;
-        let may_guess = self.is_private() && self.is_sole_handle() && !is_doubted();
+        let may_guess = Shortcut::Guesses.is_on()
+            && self.is_private()
+            && self.is_sole_handle()
+            && !is_doubted();
         if may_guess {
             self.own_state().guess_habit = Some(habit.clone());
         }

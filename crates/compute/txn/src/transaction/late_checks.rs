@@ -12,7 +12,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_base::mark;
+use tidepool_base::{Shortcut, mark};
 
 use super::locks::Wanted;
 use super::{Result, State, Transaction};
@@ -57,7 +57,9 @@ impl LateChecks {
 impl Transaction {
     /// For a transaction that has yet to lock anything.
     pub fn share_checking_habit(&self, habit: &Rc<CheckingHabit>) {
-        self.state().attempt.premises.late_checks.habit = Some(habit.clone());
+        if Shortcut::LateChecks.is_on() {
+            self.state().attempt.premises.late_checks.habit = Some(habit.clone());
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Edits, Increment, Row, Timestamp, TreeId, planted};
+use tidepool_base::{Change, Edit, Edits, Increment, Row, Shortcut, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
 use super::{Increments, Isolation, LockUse, Result, Source, State, Transaction};
@@ -365,7 +365,8 @@ impl Transaction {
         }
         let (position, mut edits) = {
             let mut state = self.usable_state()?;
-            if !state.may_escrow() || state.has_awaited_in(row.tree) {
+            let is_wanted = is_deferred || Shortcut::Escrow.is_on();
+            if !is_wanted || !state.may_escrow() || state.has_awaited_in(row.tree) {
                 return Ok(false);
             }
             let position = state.buffer.touch(row)?;
@@ -733,7 +734,7 @@ impl State {
             matches!(self.buffer.slots()[position].premise, Some(Premise::Absent | Premise::Late))
         };
         let others = self.attempt.premises.slots.iter().filter(|it| !checks.contains(it));
-        let may = self.may_follow()
+        let may = self.may_lock_out_of_order()
             && !self.attempt.premises.slots.is_empty()
             && others.clone().all(is_insert);
         for &position in others.filter(|_| may) {

@@ -1,6 +1,6 @@
 //! NOWAIT, and SKIP LOCKED without a round trip for each row that is skipped.
 
-use tidepool_base::{KeyRange, RowBatch, Timestamp, TreeId};
+use tidepool_base::{KeyRange, RowBatch, Shortcut, Timestamp, TreeId};
 
 use super::{Isolation, Locked, Result, View};
 use crate::{EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
@@ -55,7 +55,8 @@ impl View {
     /// transaction's own.
     pub fn may_lock_first(&self, tree: TreeId) -> bool {
         let transaction = self.transaction();
-        transaction.isolation() == Isolation::ReadCommitted
+        Shortcut::QueueHeads.is_on()
+            && transaction.isolation() == Isolation::ReadCommitted
             && !self.has_snapshot()
             && !transaction.has_spilled()
             && !transaction.has_touched(tree)

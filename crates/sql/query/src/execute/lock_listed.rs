@@ -9,6 +9,7 @@
 //! The keys may also come from a join, as in `UPDATE ... FROM (VALUES ...)`. If the statement has other parts,
 //! they may take a snapshot later. Only a row that stays locked is sure to fit that, so then all must be there, and match.
 
+use tidepool_base::Shortcut;
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Comparison, Result};
 
@@ -39,6 +40,7 @@ pub async fn lock_listed<'p>(
     let is_doubted = lock.listed.as_ref().is_none_or(|doubt| doubt.fade() > 2 * RUNS_PER_FAILURE);
     let may_wait = lock.is_alone || !run.program.needs_snapshot_to_wait;
     if is_doubted
+        || !Shortcut::BlindLocks.is_on()
         || !may_wait
         || run.shares_view
         || run.program.calls_functions
@@ -97,7 +99,11 @@ async fn lock_keys(
 ) -> Result<Vec<RowKey>> {
     let (mode, transaction) = (lock.targets[0].mode, run.view().transaction());
     // They must all come in one batch, after which those that do not match are known.
-    if mode == LockMode::KeyShare || keys.len() >= MAX_LISTED_KEYS || !run.view().is_private() {
+    if mode == LockMode::KeyShare
+        || keys.len() >= MAX_LISTED_KEYS
+        || !Shortcut::BlindLocks.is_on()
+        || !run.view().is_private()
+    {
         return Ok(Vec::new());
     }
     run.mind_later_parts().await?;

@@ -4,7 +4,7 @@
 //! statement has conditions that the row's owner can't check. Another unique key is looked up first.
 //! A snapshot is needed only if that other transaction inserts or deletes the row.
 
-use tidepool_base::{Key, Row};
+use tidepool_base::{Key, Row, Shortcut};
 use tidepool_catalog::{Index, Table};
 use tidepool_txn::{Isolation, LockMode, Locked, RowKey, Transaction, WaitPolicy};
 use tidepool_types::{KeyOrder, Result, Value};
@@ -19,7 +19,9 @@ use crate::node::{Lock, Node, OnlyRow};
 
 fn may_skip_reading(row: &OnlyRow, run: &Run<'_>) -> bool {
     let is_read_committed = run.view().transaction().isolation() == Isolation::ReadCommitted;
-    !run.shares_view && (is_read_committed || row.index.is_none() && row.is_alone)
+    Shortcut::BlindLocks.is_on()
+        && !run.shares_view
+        && (is_read_committed || row.index.is_none() && row.is_alone)
 }
 
 /// Above READ COMMITTED a lock fails if the row has changed, which must not matter to a statement that doesn't

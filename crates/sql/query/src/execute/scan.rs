@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, TreeId};
+use tidepool_base::{Fields, Key, KeyRange, Row, RowBatch, Shortcut, TreeId};
 use tidepool_catalog::{Column, Index, Table};
 use tidepool_txn::{RowKey, Scanner};
 use tidepool_types::{KeyOrder, Result, Type, Value};
@@ -268,7 +268,7 @@ impl<'p> TableScan<'p> {
         if !had_unfetched && is_by_keys {
             self.aim_at_keys(wanted);
             match &self.fetched.keys[..] {
-                [only] if scan.alone && !run.shares_view => {
+                [only] if scan.alone && !run.shares_view && Shortcut::LoneReads.is_on() => {
                     self.fetched.rows.push(run.view().get_alone(only).await?);
                 }
                 _ => self.fetched.read(run).await?,

@@ -25,7 +25,7 @@ use std::rc::Rc;
 
 use script::{Cue, Notes};
 pub use script::{RehearsalHabit, Script};
-use tidepool_base::{Row, Timestamp, TreeId, is_intent};
+use tidepool_base::{Row, Shortcut, Timestamp, TreeId, is_intent};
 
 use super::attempt::Attempt;
 use super::buffer::Slot;
@@ -67,7 +67,7 @@ impl Transaction {
             _ if !state.may_forecast() => Staging::None,
             Some(script) if script.is_empty() => Staging::None,
             Some(script) => Staging::Performance(habit.clone(), Box::new(script)),
-            None if !habit.may_rehearse() => Staging::None,
+            None if !Shortcut::Rehearsals.is_on() || !habit.may_rehearse() => Staging::None,
             None if habit.is_usual() => Staging::Rehearsal(habit.clone(), Box::default()),
             None => Staging::Possible(habit.clone()),
         };
