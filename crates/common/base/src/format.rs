@@ -11,7 +11,7 @@
 //! A release that changes messages in any other way raises both bounds past the last release's, which
 //! the handshake then turns away. It still reads what that release has stored.
 //!
-//! This build speaks formats 12 and 13. It reads what formats 4 to 11 stored, but can't run beside them, so
+//! This build speaks formats 14 and 15. It reads what formats 4 to 13 stored, but can't run beside them, so
 //! upgrading needs a full stop.
 
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 pub struct Format(pub u8);
 
 impl Format {
-    pub const OLDEST: Format = Format(12);
-    pub const NEWEST: Format = Format(13);
+    pub const OLDEST: Format = Format(14);
+    pub const NEWEST: Format = Format(15);
 }
 
 impl std::fmt::Display for Format {

@@ -36,7 +36,7 @@ pub struct State {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredAdditions", into = "StoredAdditions")]
 struct Additions {
-    /// Since format 13. Whether it is there *is* the cluster's format.
+    /// Since format 15. Whether it is there *is* the cluster's format.
     dead: Option<Vec<Member>>,
     map: Arc<StoreMap>,
 }
@@ -131,7 +131,7 @@ pub enum Command {
     Upgrade {
         format: Format,
     },
-    /// A dead node is not expected back. Since format 13.
+    /// A dead node is not expected back. Since format 15.
     Forget {
         name: String,
     },
@@ -223,8 +223,8 @@ impl State {
     }
 
     fn upgrade(&mut self, format: Format) {
-        // The consensus log may be from when format 13 was called 5, 7, 9 or 11.
-        if matches!(format, Format(5 | 7 | 9 | 11 | 13..)) {
+        // The consensus log may be from when format 15 was called 5, 7, 9, 11 or 13.
+        if matches!(format, Format(5 | 7 | 9 | 11 | 13 | 15..)) {
             self.additions.dead.get_or_insert_default();
         }
     }

@@ -22,7 +22,7 @@ impl Written {
         let (directory, packed) =
             (TempDir::new().unwrap(), repository(&format!("tests/last-release/{name}.tar.gz")));
         succeed(Command::new("tar").arg("-xzf").arg(packed).arg("-C").arg(directory.path()));
-        Written(directory, name == "69d893fa")
+        Written(directory, ["69d893fa", "d6ca74a0"].contains(&name))
     }
 
     /// On the stores of a site.
@@ -34,6 +34,7 @@ impl Written {
             succeed(
                 Command::new("mv").arg(self.0.path().join(site).join(store)).arg(cluster.dir()),
             );
+            seat_here(&cluster, store);
         }
         cluster.up();
         cluster
@@ -79,6 +80,17 @@ impl Written {
     }
 }
 
+/// A store that notes where it ran takes itself for a copy anywhere else. An upgrade leaves it where it is.
+fn seat_here(cluster: &Cluster, store: &str) {
+    let file = cluster.dir().join(store).join("lineage");
+    let Ok(noted) = std::fs::read(&file) else { return };
+    let ((marks, _, _), rest) =
+        postcard::take_from_bytes::<(Vec<u64>, &str, &str)>(&noted).unwrap();
+    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap();
+    let seated = postcard::to_stdvec(&(marks, host.trim(), cluster.process(store).listen)).unwrap();
+    std::fs::write(file, [&seated, rest].concat()).unwrap();
+}
+
 macro_rules! for_each_release {
     ($($release:ident: $fixture:literal),*) => {$(
         mod $release {
@@ -100,7 +112,7 @@ macro_rules! for_each_release {
     )*};
 }
 
-for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1", formats_10_and_11: "69d893fa");
+for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1", formats_10_and_11: "69d893fa", formats_12_and_13: "d6ca74a0");
 
 fn go_on_with_its_stores(fixture: &str) {
     let written = Written::named(fixture);
@@ -112,12 +124,12 @@ fn go_on_with_its_stores(fixture: &str) {
         eventually("the last release would not open it", || has(7) && !has(6));
     }
 
-    // It would call with formats 4 to 5, or a later build with up to 11, and tells of the mismatch when it has read these.
+    // It would call with formats 4 to 5, or a later build with up to 13, and tells of the mismatch when it has read these.
     for address in cluster.manifest().shape.store_addresses().split(',') {
         let (mut call, mut opening) = (TcpStream::connect(address).unwrap(), [0; 10]);
         call.write_all(b"tidepool\x04\x05").unwrap();
         call.read_exact(&mut opening).unwrap();
-        assert!(opening[8] > 11, "{opening:?}");
+        assert!(opening[8] > 13, "{opening:?}");
     }
 
     let restored = start("--nodes 2");
