@@ -20,6 +20,22 @@
 | A store's count comes after the boot | The boot waits for it |
 | A node's count comes after the boot | Both stores stop when it comes, whether the second disk was wiped or put back. What clients read until then can't be taken back |
 | The same, and the two stores restart first | Noticed, since [each such start is saved](saved-trials.md) |
-| The same, and the old disk is a former holder's | **Not noticed.** Who booted with whom is kept only among peers |
+| The same, and the old disk is a former holder's | Noticed, since the successor keeps that start (see below) |
 | Three stores, the third away, and no node left | No fix is possible. The disks are bit for bit those of an earlier power cut and one lost disk, from which the cluster must start |
 | A step back of under 100 ms | The same: no survivor has anything that differs. Only a third sync in every commit would leave a trace |
+
+## A store that has handed over its seats
+
+Who had booted with whom was kept only by those two. So a late count stopped no one if the old disk was a former holder's, and only the other bad disk's store if it had become one since.
+
+| Option | What decided |
+|---|---|
+| The former holder tells its successors | It is usually being removed, and is gone when the count comes |
+| The successor takes any higher count of its source for proof | The source may have restarted and counted on. One wiped disk would then need an operator |
+| The source skips 4,096 run numbers, so that later runs are told from forgotten ones | A source that is wiped later forgets to skip |
+| **The successor keeps the source's start, and the run that it sees go on from there** | A higher count of the same run is proof by itself, and so is a run beside the one that went on |
+
+The booting peer keeps that start too, or it and the third store would serve on without the successor.
+
+**What no one can tell.** A count from a *later* run than the old disk's last proves nothing to others until they have seen which run really went on.
+So if the source restarted between the copy of its disk and the lost writes, and then never counts again, only its own process can tell, while it runs.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 883: 853 fixed, 9 refused, 8 left, 13 no bug.
+Of 884: 854 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -935,6 +935,7 @@ Of 883: 853 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [Read errors that passed destroyed intact pages](passing-read-errors-destroyed-pages.md) | fixed |
 | loss | [One bad disk lost a commit while another store was dead](stand-in-vouches-for-itself.md) | fixed |
 | loss | [The status said that giving up a store lost nothing, beside a disk that was known to be bad](status-overlooks-a-known-loss.md) | fixed |
+| loss | [A late node did not stop a successor that had copied an old disk](successor-forgets-its-sources.md) | fixed |
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
 | loss | [A cold start on two bad disks did not wait for a witness that had once been away](witness-that-was-away-not-awaited.md) | fixed |
 | loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |

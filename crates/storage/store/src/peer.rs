@@ -12,7 +12,7 @@ use tidepool_store_client::protocol::{LogState, MapNews, PageCopy, Progress, Run
 use tidepool_store_client::{RangeSet, Seat, Slice};
 
 use crate::journal::Space;
-use crate::record::{Doubts, ShareStanding, Start};
+use crate::record::{Doubts, ShareStanding, SourceTrial, Start};
 use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub(crate) enum Body {
         number: u64,
         word: Word,
         answer: Answer,
+        /// For the asker to keep.
+        trials: Vec<SourceTrial>,
     },
     Heartbeat(Arc<Report>),
     /// Only for what every message carries.

@@ -97,6 +97,8 @@ pub(crate) enum Record {
     Placed(Standing),
     /// Oldest first. Replaces the previous one.
     Trials(Vec<Trial>),
+    /// Likewise.
+    SourceTrials(Vec<SourceTrial>),
 }
 
 impl Record {
@@ -183,9 +185,16 @@ pub(crate) struct Start {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Trial {
     pub start: Start,
-    /// The number that the process counted under, once it has ended.
+    /// The number that the process counted under, once that is known for good.
     pub run: Option<u64>,
     pub companions: BTreeMap<StoreId, Start>,
+}
+
+/// A trial of another store, which the replica has copied from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SourceTrial {
+    pub store: StoreId,
+    pub trial: Trial,
 }
 
 /// What a replica knows of one slice's seats. Peers tell each other in every message.

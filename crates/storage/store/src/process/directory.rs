@@ -1,7 +1,7 @@
 //! A store's data directory.
 //!
 //! ```text
-//! tidepool-store-7    empty; its name gives the format, so no flipped bit can; holds the lock
+//! tidepool-store-8    empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! id-7                empty; its name gives the store's id, which the journals confirm
 //! lineage             tells this directory from a copy of it
@@ -24,9 +24,9 @@ use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
 /// Must rise with every new kind of record, since an earlier release takes what it can't read for damage.
-const FORMAT: &str = "7";
+const FORMAT: &str = "8";
 /// Are read as they are, until [`Marker::raise`].
-const OLD_FORMATS: [&str; 4] = ["3", "4", "5", "6"];
+const OLD_FORMATS: [&str; 5] = ["3", "4", "5", "6", "7"];
 const KEY_PREFIX: &str = "encrypted-";
 const ID_PREFIX: &str = "id-";
 const FORMER_ADDRESS: &str = "former-address";

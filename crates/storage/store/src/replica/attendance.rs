@@ -1,7 +1,7 @@
 //! Which other stores are there, and how they are. Every store tells its *circle*, twice a second.
 //!
 //! Among few stores, and for a voter, which may have to plan, that is all others. Else it is those that have a part in
-//! its slices, its witnesses and the voters. **A store judges the silence of none but its circle.**
+//! its slices or in the trials that it keeps, its witnesses and the voters. **A store judges the silence of none but its circle.**
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -77,8 +77,10 @@ impl Replica {
     pub(super) fn draw_circle(&mut self) {
         let (me, map, witnesses) = (self.config.me, self.map.clone(), &self.counts.witnesses);
         let is_whole = map.members().count() <= FEW_STORES || map.voters().any(|it| it == me);
+        let sources = BTreeSet::from_iter(self.source_trials.parties());
         let is_near = |store| {
             witnesses.contains(&store)
+                || sources.contains(&store)
                 || self.shares().any(|it| it.placement.role_of(store).is_some())
         };
         let near = map.members().filter(|(store, it)| is_whole || it.votes || is_near(*store));

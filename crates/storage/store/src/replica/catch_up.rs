@@ -23,6 +23,7 @@ use super::Replica;
 use super::inquest::Inquest;
 use super::questions::Questions;
 use super::share::Share;
+use super::source_trials::Unproved;
 use super::succession::Sources;
 use super::waiver::Waiver;
 use super::write_off::boot_after;
@@ -79,6 +80,7 @@ pub(super) struct CatchUp {
     pub questions: Questions,
     pub obstacle: Option<Condition>,
     pub sources: Sources,
+    pub unproved: Unproved,
     pub waiver: Waiver,
     /// The written-off seat that this catch-up does without.
     pub spared: Option<Seat>,
@@ -261,7 +263,7 @@ impl Share {
             Some(_) => replica.doubts.shares_a_loss_with(theirs),
             None => self.is_bereft_with_former(word),
         };
-        let other = shares_a_loss.then_some(peer).or_else(|| replica.trials.shared_loss())?;
+        let other = shares_a_loss.then_some(peer).or_else(|| replica.shared_loss())?;
         (self.catch_up.stage > Stage::Introducing && !self.catch_up.waiver.accepts_bad_disks)
             .then_some(Condition::Bereft { with: Some(other) })
     }
@@ -411,6 +413,7 @@ impl Share {
     }
 
     fn finish_catching_up(&mut self, replica: &mut Replica) -> bool {
+        self.keep_trial_of_former(replica);
         if replica.doubts.any() {
             let is_bereft = self.is_bereft_alone(replica.doubts);
             self.catch_up.obstacle = is_bereft.then_some(Condition::Bereft { with: None });

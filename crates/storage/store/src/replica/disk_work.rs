@@ -225,6 +225,7 @@ impl Replica {
         if self.journal.is_note_owed() {
             self.journal.note(&Record::Placed(self.standing()));
             self.trials.record().inspect(|record| self.journal.note(record));
+            self.source_trials.record().inspect(|record| self.journal.note(record));
         }
         self.disk_work.dead_segments = self.upkeep.finish_batch();
         self.disk_work.is_urgent = false;

@@ -29,8 +29,9 @@ impl Replica {
         self.note_presence(peer);
         self.take_back(peer);
         self.learn_fences(&fenced);
+        let count = progress.get(usize::from(peer.0)).copied().unwrap_or_default();
         self.hear_counts(peer, progress, earlier_counts);
-        self.hear_starts(peer, start, &bad_starts);
+        self.hear_starts(peer, (start, &bad_starts), count);
         match body {
             Body::Count => {}
             Body::Heartbeat(report) => {
@@ -48,9 +49,13 @@ impl Replica {
             Body::Question { number, word, question } => {
                 self.hear_word(peer, &word, |share, it| share.answer(it, peer, number, question));
             }
-            Body::Answer { number, word, answer } => {
+            Body::Answer { number, word, answer, trials } => {
                 if is_busy {
                     self.pace.last_busy_source = Some(self.now);
+                }
+                let share = self.shares.get(word.slice).and_then(Option::as_deref);
+                if share.is_some_and(|it| !it.is_in_background()) {
+                    self.keep_source_trials(trials);
                 }
                 self.hear_word(peer, &word, |share, replica| {
                     share.handle_answer(replica, (peer, doubts, &word), number, answer);

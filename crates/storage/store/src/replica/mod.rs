@@ -16,6 +16,7 @@ mod outbox;
 mod progress;
 mod questions;
 mod share;
+mod source_trials;
 mod succession;
 mod trial;
 mod upkeep;
@@ -42,6 +43,7 @@ use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
 use self::questions::Pace;
 use self::share::Share;
+use self::source_trials::SourceTrials;
 use self::trial::Trials;
 use self::upkeep::Upkeep;
 use crate::contents::{self, Contents};
@@ -85,6 +87,7 @@ pub struct Replica {
     standing_batch: BatchNumber,
     counts: Counts,
     trials: Trials,
+    source_trials: SourceTrials,
     /// It has learned its cluster from another store.
     was_empty: bool,
     attendance: Attendance,
@@ -110,7 +113,7 @@ impl Replica {
         let (me, birth) = (config.me, disk.birth());
         let mut contents = contents::for_lane(lane, &config);
         let mut standing = Ok(Standing { store: me, birth, ..Standing::default() });
-        let (mut counts, mut trials) = (Counts::new(me), Vec::new());
+        let (mut counts, mut trials, mut source_trials) = (Counts::new(me), Vec::new(), Vec::new());
         let mut journal = Journal::open(
             disk,
             config.segment_sizes(lane),
@@ -120,6 +123,7 @@ impl Replica {
             |journal, record, location| match record {
                 Record::Placed(saved) => standing = Ok(saved),
                 Record::Trials(saved) => trials = saved,
+                Record::SourceTrials(saved) => source_trials = saved,
                 Record::Standing(saved) => standing = saved.migrate(lane, config.section_mask),
                 Record::Progress(key, saved) => {
                     counts.replay(groups::store_of_count(me, key), saved)
@@ -151,6 +155,7 @@ impl Replica {
             standing_batch: BatchNumber::default(),
             counts,
             trials: Trials::default(),
+            source_trials: SourceTrials::new(source_trials),
             was_empty: false,
             attendance: Attendance::default(),
             pace: Pace::default(),
@@ -224,6 +229,7 @@ impl Replica {
         }
         let is_suspicious = self.contents.take_suspicion();
         self.for_each_share(|share, replica| share.tick(replica, is_suspicious));
+        self.judge_other_disks();
         self.review_doubts();
         self.send_heartbeats();
         self.report_to_witnesses();

@@ -129,6 +129,14 @@ impl Counts {
         self.unsaved_since = self.unsaved_since.map(|it| it.min(since));
     }
 
+    /// Where each of a store's last few runs has got to.
+    pub fn heard_of(&self, store: StoreId) -> &[Progress] {
+        match store == self.me {
+            true => &self.own.0,
+            false => self.others.get(&store).map_or(&[], |it| &it.runs.0),
+        }
+    }
+
     /// Where its own earlier runs ended, and those of `peer`.
     pub fn earlier_for(&self, peer: StoreId) -> Vec<(StoreId, Progress)> {
         let theirs = self.others.get(&peer).map(|it| (peer, it.runs.last(RUNS_KEPT)));

@@ -181,7 +181,11 @@ impl Share {
     }
 
     pub fn reply(&self, replica: &mut Replica, peer: StoreId, number: u64, answer: Answer) {
-        replica.send_to_peer(peer, Body::Answer { number, word: self.word(replica), answer });
+        // Every catch-up begins with such an answer.
+        let is_first = matches!(answer, Answer::Noted);
+        let trials = if is_first { self.trials_for(replica, peer) } else { Vec::new() };
+        let word = self.word(replica);
+        replica.send_to_peer(peer, Body::Answer { number, word, answer, trials });
     }
 
     pub fn handle_answer(
@@ -226,6 +230,7 @@ impl Share {
             questions.rest_until = rest.unwrap_or(questions.rest_until);
             if self.is_succeeding() {
                 self.judge_source(peer, word, doubts.has_lost_data);
+                self.note_source(replica.attendance.of(now, peer).start, sender);
             }
         } else {
             self.conclude_step(replica, sender, answer);

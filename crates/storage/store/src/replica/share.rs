@@ -139,6 +139,7 @@ impl Replica {
         {
             self.doubts = Doubts::default();
             self.trials.forget_shared_losses();
+            self.source_trials.forget_shared_losses();
             self.trials.current.start.is_on_trial = false;
             self.save_standing();
             self.for_each_share(Share::advance);

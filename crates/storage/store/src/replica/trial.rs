@@ -6,6 +6,7 @@
 //! So a replica saves its last few trials that had companions, and judges each again whenever it learns more.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidepool_base::{Moment, StoreId, planted};
 use tidepool_store_client::map::Role;
@@ -13,10 +14,12 @@ use tidepool_store_client::protocol::Progress;
 
 use super::Replica;
 use super::catch_up::Stage;
-use super::progress::was_skipped;
+use super::progress::{Counts, was_skipped};
 use crate::record::{Doubts, Record, Start, Trial};
 
 const MAX_EARLIER_TRIALS: usize = 16;
+/// Counts rise with every message, which is too often to go through all trials.
+const JUDGING_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Trials {
@@ -25,15 +28,47 @@ pub(super) struct Trials {
     /// Oldest first.
     earlier: Vec<Trial>,
     has_record: bool,
+    last_judged: Moment,
+}
+
+impl Start {
+    /// For what its store says of its present start, and of `earlier` ones. Returns whether that is news.
+    pub(super) fn hear_of(&mut self, present: Start, earlier: &[Start]) -> bool {
+        let before = self.doubts;
+        let same_process = earlier.iter().chain([&present]).find(|it| it.process == self.process);
+        same_process.into_iter().for_each(|it| self.doubts.add(it.doubts));
+        self.doubts != before
+    }
+
+    /// By the counts of its store, which need not be there any more. Returns whether they newly show an old disk.
+    /// A later run proves nothing unless the `run` is known that really went on from this start.
+    pub(super) fn judge(&mut self, counts: &[Progress], run: Option<u64>) -> bool {
+        let had = self.count;
+        let is_forgotten = |&heard: &Progress| {
+            (heard.boot == had.boot && heard > had)
+                || run.is_some_and(|run| was_skipped(heard, had, run))
+        };
+        let is_news = !self.doubts.has_lost_data && counts.iter().any(is_forgotten);
+        self.doubts.has_lost_data |= is_news;
+        is_news
+    }
 }
 
 impl Trial {
-    fn bad_companions(&self) -> impl Iterator<Item = StoreId> {
+    pub(super) fn judge_companions(&mut self, counts: &Counts) -> bool {
+        let mut has_news = false;
+        for (peer, start) in &mut self.companions {
+            has_news |= start.judge(counts.heard_of(*peer), None);
+        }
+        has_news
+    }
+
+    pub(super) fn bad_companions(&self) -> impl Iterator<Item = StoreId> {
         let is_bad = |it: &Start| self.start.doubts.shares_a_loss_with(it.doubts);
         self.companions.iter().filter_map(move |(peer, it)| is_bad(it).then_some(*peer))
     }
 
-    fn forget_shared_losses(&mut self) {
+    pub(super) fn forget_shared_losses(&mut self) {
         self.companions.retain(|_, it| !self.start.doubts.shares_a_loss_with(it.doubts));
     }
 }
@@ -46,7 +81,7 @@ impl Trials {
         earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_TRIALS));
         earlier.iter_mut().for_each(|it| it.run = it.run.or(Some(start.count.boot)));
         let current = Trial { start, run: None, companions: BTreeMap::new() };
-        Trials { current, began, earlier, has_record }
+        Trials { current, began, earlier, has_record, last_judged: began }
     }
 
     /// `None` until it has had a companion, since the last release could not read it.
@@ -60,8 +95,13 @@ impl Trials {
         self.earlier.iter().map(|it| it.start).filter(|it| it.doubts.any()).collect()
     }
 
+    /// Those on whose strength it has served.
+    pub fn served_from(&self, has_served: bool) -> impl Iterator<Item = &Trial> {
+        self.earlier.iter().chain(has_served.then_some(&self.current))
+    }
+
     /// A peer beside which it has served from a bad disk, though that peer's was bad too.
-    pub fn shared_loss(&self) -> Option<StoreId> {
+    fn shared_loss(&self) -> Option<StoreId> {
         self.all().flat_map(Trial::bad_companions).next()
     }
 
@@ -101,20 +141,46 @@ impl Replica {
         }
     }
 
-    pub(super) fn hear_starts(&mut self, peer: StoreId, start: Start, earlier: &[Start]) {
+    /// A store that had a bad disk at the same time as another, while its own copy rests on the two.
+    pub(super) fn shared_loss(&self) -> Option<StoreId> {
+        self.trials.shared_loss().or_else(|| self.source_trials.shared_loss())
+    }
+
+    /// For a message of `peer`, which has counted up to `count`.
+    pub(super) fn hear_starts(
+        &mut self,
+        peer: StoreId,
+        (start, earlier): (Start, &[Start]),
+        count: Progress,
+    ) {
         self.attendance.of(self.now, peer).start = start;
-        let mut has_news = false;
+        let mut has_news = self.source_trials.hear(peer, (start, earlier), count);
         for trial in self.trials.all_mut() {
             let is_open = trial.run.is_none() && trial.start.is_on_trial;
             let Some(known) = trial.companions.get_mut(&peer) else { continue };
             let before = known.doubts;
             // After the trial, the same count in another process may be that of a disk which was put back since.
             let same_disk = Some(&start).filter(|it| is_open && it.count == known.count);
-            let same_process =
-                earlier.iter().chain([&start]).find(|it| it.process == known.process);
-            same_disk.into_iter().chain(same_process).for_each(|it| known.doubts.add(it.doubts));
+            same_disk.into_iter().for_each(|it| known.doubts.add(it.doubts));
+            known.hear_of(start, earlier);
             has_news |= known.doubts != before;
         }
+        if has_news {
+            self.review_trials();
+        }
+    }
+
+    /// A store tells what it learns of its own disk, but it may be dead, or removed.
+    pub(super) fn judge_other_disks(&mut self) {
+        if self.now - self.trials.last_judged < JUDGING_INTERVAL || planted!(late_count_ignored) {
+            return;
+        }
+        self.trials.last_judged = self.now;
+        // A trial that it keeps may name this store itself.
+        let (me, own) = (self.config.me, self.trials.current.start);
+        let mut has_news = self.source_trials.hear(me, (own, &self.trials.bad_starts()), own.count);
+        has_news |= self.source_trials.judge(&self.counts);
+        self.trials.all_mut().for_each(|trial| has_news |= trial.judge_companions(&self.counts));
         if has_news {
             self.review_trials();
         }
@@ -167,6 +233,9 @@ impl Replica {
         if let Some((doubts, peer)) = verdict {
             tracing::error!(lane = %self.lane, %peer, "it started on a bad disk, and so did this peer");
             self.doubt(doubts);
+        } else if let Some(source) = self.source_trials.shared_loss() {
+            tracing::error!(lane = %self.lane, %source, "it has copied from a bad disk, beside another");
+            self.note_damage();
         }
     }
 

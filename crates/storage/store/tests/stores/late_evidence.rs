@@ -155,11 +155,88 @@ fn a_former_holder_with_an_old_disk_is_no_source_until_the_nodes_have_spoken() {
 }
 
 #[test]
-#[should_panic = "it serves the old page"]
 fn a_late_node_stops_a_successor_that_has_copied_an_old_disk() {
     let mut cluster = with_a_former_holders_old_disk(3000);
     cluster.run(3000);
     assert_ne!(try_to_read(&mut cluster).as_deref(), Some("old"), "it serves the old page");
+}
+
+/// When A hands its seat over: after it has started on `disk` beside B's empty one, or before.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum HandedOver {
+    Before,
+    After,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    Nothing,
+    FormerHolderIsGone,
+    AllRestart,
+}
+
+/// Whether B and D stop, once a node is back that knows how far A had counted.
+fn late_node_stops_b_and_d(disk: Disk, when: HandedOver, meanwhile: Meanwhile) -> [bool; 2] {
+    let mut cluster = with_a_successor();
+    let old = cluster.snapshot(A);
+    cluster.part_stores();
+    cluster.cut(D, &[A, B, C]);
+    cluster.cut(node(1), &[C, D]);
+    cluster.save(1, image(0, 2, "saved"));
+    cluster.cut(node(1), &[A, B]);
+    if when == HandedOver::Before {
+        hand_over(&mut cluster);
+    }
+    cluster.crash(A);
+    cluster.boot_empty(B);
+    cluster.heal();
+    cluster.cut(node(1), &[A, B, C, D]);
+    cluster.run(1000);
+    match disk {
+        Disk::Old => cluster.boot_from(A, old),
+        _ => cluster.boot(A),
+    }
+    cluster.run(3000);
+    cluster.leader = Some(D);
+    cluster.run_until(|it| it.status(A).pages.condition == Condition::Removed);
+    cluster.leader = None;
+    match meanwhile {
+        Meanwhile::Nothing => {}
+        Meanwhile::FormerHolderIsGone => cluster.crash(A),
+        Meanwhile::AllRestart => [A, B, C, D].into_iter().for_each(|store| cluster.boot(store)),
+    }
+    let all_serve = |it: &mut Cluster| [B, C, D].iter().all(|store| it.status(*store).is_ready());
+    cluster.run(2000);
+    cluster.run_until(all_serve);
+
+    cluster.heal();
+    for number in 1..10 {
+        cluster.start(1, image(number, 1, "later"));
+        cluster.run(300);
+    }
+    let stops = [B, D].map(|store| is_bereft(&mut cluster, store));
+
+    // A loss that was accepted is not held against them again.
+    [B, C, D].into_iter().for_each(|store| cluster.accept_loss(store, &[]));
+    cluster.run_until(all_serve);
+    [B, C, D].into_iter().for_each(|store| cluster.boot(store));
+    cluster.run(2000);
+    cluster.run_until(all_serve);
+    stops
+}
+
+#[test]
+fn a_successor_keeps_the_count_of_a_source_that_was_not_proved() {
+    use Meanwhile::{AllRestart, FormerHolderIsGone, Nothing};
+    for when in [HandedOver::Before, HandedOver::After] {
+        for meanwhile in [Nothing, FormerHolderIsGone, AllRestart] {
+            let stops =
+                [Disk::Whole, Disk::Old].map(|it| late_node_stops_b_and_d(it, when, meanwhile));
+            assert_eq!(stops, [[false; 2], [true; 2]], "{when:?}, {meanwhile:?}");
+        }
+        let _bug = Planted::new("successor_forgets_its_sources");
+        assert!(!late_node_stops_b_and_d(Disk::Old, when, FormerHolderIsGone)[1]);
+    }
 }
 
 #[test]
