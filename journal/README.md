@@ -208,6 +208,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Which caveats about access are holes](caveats-about-access.md)
 - [The audit trail fails closed](audit-fails-closed.md)
 - [One auditor, one client, and planted bugs as switches](one-auditor.md)
+- [Models of ordered ids, lazy turns, lazy replay and the stores' register](models-of-the-fourth-design.md)
 - [SQL in the simulator](sql-in-the-simulator.md)
 - [Running other people's test suites](applications.md)
 - [Finding wrong answers](comparing-with-postgresql.md)

@@ -8,7 +8,11 @@ pub mod handover;
 pub mod healing;
 pub mod inheritance;
 pub mod intents;
+pub mod lazy_replay;
+pub mod lazy_turns;
 pub mod leases;
+pub mod ordered_ids;
+pub mod register;
 pub mod retiring;
 pub mod sealing;
 pub mod standing_in;
@@ -46,4 +50,24 @@ where
     let violations = invariants
         .filter_map(|each| Some((each.name, checker.discovery(each.name)?.into_actions())));
     violations.min_by_key(|(_, steps)| steps.len())
+}
+
+/// Every choice of three, in one order, since a model's actors are alike.
+fn triples<T: Copy>(choices: &[T]) -> impl Iterator<Item = [T; 3]> {
+    let count = choices.len();
+    let pairs = (0..count).flat_map(move |first| (first..count).map(move |second| (first, second)));
+    pairs.flat_map(move |(first, second)| {
+        (second..count).map(move |third| [first, second, third].map(|index| choices[index]))
+    })
+}
+
+/// Whether `start` waits for itself, through any of `count` actors.
+fn is_on_cycle(start: usize, count: usize, waits: impl Fn(usize, usize) -> bool) -> bool {
+    let (mut is_reached, mut frontier) = (vec![false; count], vec![start]);
+    while let Some(from) = frontier.pop() {
+        for to in (0..count).filter(|&to| to != from && waits(from, to)) {
+            frontier.extend((!std::mem::replace(&mut is_reached[to], true)).then_some(to));
+        }
+    }
+    is_reached[start]
 }

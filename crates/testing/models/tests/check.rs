@@ -1,16 +1,12 @@
 //! Run with `--nocapture` to see the numbers of states, and the steps of each counterexample.
 
-use std::fmt::Debug;
+mod common;
 
+use common::expect_violation;
 use tidepool_models::{
     chains, ghosts, guesses, handover, healing, inheritance, intents, leases, refute, retiring,
     sealing, standing_in, verify, voters, witnesses,
 };
-
-fn expect_violation(without: impl Debug, found: Option<(&str, Vec<impl Debug>)>) {
-    let (property, steps) = found.unwrap_or_else(|| panic!("nothing fails without {without:?}"));
-    println!("without {without:?}, \"{property}\" fails in {} steps: {steps:?}", steps.len());
-}
 
 fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
     sealing::Sealing { without, sealers: 2 }
