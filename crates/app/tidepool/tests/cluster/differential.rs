@@ -50,8 +50,13 @@ fn compare_with<T: Sync>(
 #[test]
 fn hand_written_statements_get_postgresqls_answers() {
     let scripts = std::fs::read_dir(repository("crates/testing/differential/scripts")).unwrap();
-    let scripts: Vec<_> = scripts.map(|entry| entry.unwrap().path()).collect();
-    compare(&scripts, |pair, path| pair.run_script(&std::fs::read_to_string(path)?));
+    // An extension belongs to a whole database, and this script drops some that another one uses.
+    let (apart, others): (Vec<_>, _) = scripts
+        .map(|entry| entry.unwrap().path())
+        .partition(|path| path.ends_with("applications.sql"));
+    for scripts in [apart, others] {
+        compare(&scripts, |pair, path| pair.run_script(&std::fs::read_to_string(path)?));
+    }
 }
 
 #[test]
