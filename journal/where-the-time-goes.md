@@ -3,3 +3,66 @@
 **The question.** At the target's size, with 24 nodes on machines of their own, do the machines compute, send or wait, and which are last?
 One machine can't answer that: its 32 cores are full before 24 nodes reach 150,000 transfers a second, and its network costs nothing.
 The smallest cluster that can is the target's 24 nodes of 8 cores, with 6 stores and 12 loaders of 4. It is needed for about ten minutes.
+
+**The answer: they wait, and the target is missed.** With the target's 5,000 connections `d6ca74a0` did 81,800 transfers a second of the 150,000 offered, on shards that ran a fifth of the time.
+With 24,000 it did 147,000, but seconds behind its schedule. A statement at a time, it did 11,200.
+
+## The table, for `d6ca74a0`
+
+`benchmarks/breakdown` made it ([how](../benchmarks/README.md#where-the-time-goes)), in one run that took 26 core-hours. **The size is the target's, but for its 3 TB of history:** the accounts are 2.6 GB, and all data was cached.
+The history would cost about 450 core-hours, and is kept for the final proof.
+
+30,000,000 accounts and no history, on 24 nodes of 8 cores, 6 stores of 4 cores, 12 loaders of 4 cores. On the median machine, an idle round trip takes 1.3 ms, and one stream carries 184 MB/s. The median store's disk writes 151 MB/s, and syncs in 1.2 ms.
+Nodes had `--threads 6 --cache-mib 16384`, and each loader used two of them. Ids are ordered, clients use TLS, and 150,000 transfers a second were offered for 60 s, after 5 s of warm-up.
+The machines are virtual. Their hosts stole 2 to 63% of the time that a node wanted during the transfers, and their traffic passes through tunnels that run on their own cores. So another run would differ.
+
+| | Load | Pipelined, 5,000 connections (the target) | Pipelined, 24,000 connections | A statement at a time, 5,000 connections, 15 s | Audit |
+|---|---|---|---|---|---|
+| **Took,** s | **8.7** | **60.3**, at 81,793 a second (worst second 40,289) | **61.6**, at 147,022 a second (worst second 28,727) | **34.1**, at 11,186 a second (worst second 5,070) | **2.7** |
+| **Limit,** s | **7.5** | **9.3** | **2.6** | **5.8** | **0.035** |
+| How the limit is counted, s | CPU 0.07 = 30 M × 0.45 µs / 192 cores; network 7.1 = 7.7 GB / 1.1 GB/s; disk 7.5 = 7.7 GB / 1 GB/s | CPU 1.5 = 9 M × 31 µs / 192 cores; connections 9.3 = 9 M × 5.1 ms / 5,000; network 2.5 = 2.7 GB / 1.1 GB/s; disk 2.6 = 2.7 GB / 1 GB/s | CPU 1.5 = 9 M × 31 µs / 192 cores; connections 1.9 = 9 M × 5.1 ms / 24,000; network 2.5 = 2.7 GB / 1.1 GB/s; disk 2.6 = 2.7 GB / 1 GB/s | CPU 0.97 = 2.25 M × 83 µs / 192 cores; connections 5.8 = 2.25 M × 13 ms / 5,000; network 0.63 = 0.68 GB / 1.1 GB/s; disk 0.66 = 0.68 GB / 1 GB/s | CPU 0.035 = 44.9 M × 0.15 µs / 192 cores |
+| **Half, 90% and all** of the nodes had finished, s | 7.8, 8.6, 8.6 | 60.2, 60.3, 60.3 | 61.4, 61.5, 61.6 | 33.4, 33.9, 34.1 | 2.3, 2.7, 2.7 |
+| At its own pace, each would end an equal share of the offer, s |  | 103.5, 228.4, 382.7 | 61.4, 65.1, 350.2 | 430.3, 536.8, 821.9 |  |
+| **A transfer:** typical, slowest 1%, longest, ms |  | 18,563, 33,440, 38,797 | 2,316, 10,715, 23,544 | 7,782, 25,870, 35,586 |  |
+| Its limit, ms |  | 5.1 = 3 idle trips and a sync | 5.1 = 3 idle trips and a sync | 13 = 9 idle trips and a sync |  |
+| **Nodes:** their cores' time | computing 7%, sending 16%, on disk 0%, stolen 9%, waiting 68% | computing 11%, sending 21%, on disk 0%, stolen 15%, waiting 53% | computing 16%, sending 24%, on disk 0%, stolen 9%, waiting 51% | computing 4%, sending 11%, on disk 0%, stolen 8%, waiting 77% | computing 6%, sending 8%, on disk 0%, stolen 7%, waiting 79% |
+| **Stores:** their cores' time | computing 7%, sending and writing 57%, on disk 6%, stolen 3%, waiting 26% | computing 9%, sending and writing 43%, on disk 7%, stolen 12%, waiting 29% | computing 10%, sending and writing 45%, on disk 7%, stolen 6%, waiting 32% | computing 5%, sending and writing 29%, on disk 6%, stolen 13%, waiting 46% | computing 5%, sending and writing 22%, on disk 2%, stolen 9%, waiting 62% |
+| **Loaders:** their cores' time | computing 1%, sending 4%, on disk 0%, stolen 4%, waiting 91% | computing 3%, sending 14%, on disk 0%, stolen 6%, waiting 77% | computing 5%, sending 17%, on disk 0%, stolen 5%, waiting 74% | computing 1%, sending 7%, on disk 0%, stolen 4%, waiting 88% | computing 0%, sending 1%, on disk 0%, stolen 1%, waiting 98% |
+| Nodes' shards | the median ran 15%, the busiest 27%; 2% without a core | the median ran 20%, the busiest 25%; 10% without a core | the median ran 27%, the busiest 41%; 12% without a core | the median ran 7%, the busiest 10%; 2% without a core | the median ran 10%, the busiest 22%; 1% without a core |
+| Nodes' CPU for a transfer, µs |  | 357 | 275 | 2124 |  |
+| **What SQL waited for** | log 86%, commit before its log 14% | commit before its log 25.4, lock 15.3, log 10.1, sequence 1.5, admission 1.0 ms | commit before its log 66.7, lock 47.8, admission 24.4, log 12.1, sequence 3.2 ms | lock 622.8, admission 15.4, sequence 7.8 ms | scan 100% |
+| Stores' time in syncs of the log; the busiest's | 52%; 54% | 61%; 67% | 58%; 61% | 37%; 55% | 0%; 0% |
+| The median node sent, a second | 5,673 packets, 115 MB | 32,244 packets, 10.5 MB | 47,869 packets, 16.6 MB | 7,049 packets, 1.3 MB | 2,968 packets, 2.35 MB |
+| A round trip beside it: typical, slowest 1%, ms | 2.6, 38.1 | 6.5, 53.1 | 7.5, 33.2 | 1.9, 17.3 | 1.9, 15.7 |
+| **Why the last were last** | n23: a slower machine (×0.58, 46% stolen)<br>n21: waiting for others (log 93%, commit before its log 6%)<br>n9: waiting for others (log 88%, commit before its log 12%) | n23: a fault: demoted, a slower machine (×0.39, 63% stolen)<br>n1: a fault: demoted, a slower machine (×0.60, 59% stolen)<br>n2: a fault: demoted, a slower machine (×0.52, 58% stolen) | n23: a fault: demoted, a slower machine (×0.38, 62% stolen)<br>n15: a slower machine (×0.78, 41% stolen)<br>n18: waiting for others (commit before its log 71.1, lock 50.4 ms) | n7: a fault: demoted, a slower machine (×0.56, 62% stolen)<br>n12: waiting for others (lock 744.1, admission 12.2 ms)<br>n0: waiting for others (lock 724.3, admission 14.8 ms) | n15: a fault: demoted, a slower machine (×0.25, 80% stolen)<br>n23: a slower machine (×0.32, 67% stolen)<br>n5: a slower machine (×0.47, 66% stolen) |
+| Outcome | passed | passed | passed | passed | passed |
+
+**How to read it.**
+
+- Shares and waits cover the time until 90% of the nodes had finished. They come from each machine's `/proc` and `/metrics`, four times a second, so times are good to 0.25 s.
+- *Computing* is the process in user mode. *Sending* is all other busy time. In the pipelined runs a node's own system calls are 5 to 6 points of it, and the rest is the virtual network.
+- In the limits, the rates of the network and the disks are measured, each with one stream. The microseconds are estimates: 2 for a statement or a change of a tree, 6.5 for a call on a socket, 0.15 for a row.
+  The limit of the transfers is for all 9 million at once. Offered at a steady rate they take 60 s anyway, so what counts there is a transfer's wait beside its limit.
+- A transfer's wait counts from when it was due, so it is mostly backlog in the loaders. *What SQL waited for* is the mean time inside a node.
+  The loaders drop their backlog when the time is over, so all nodes seem to finish together. The row below that shows the real tail.
+
+## What it says
+
+**The load is within twice its limit,** and waits for the stores. They wrote 12.6 GB where 7.7 would do, so they are the limit of this cluster too.
+
+**With 5,000 connections, the rate is the connections over the wait.** A transfer spends 53 ms in a node, which is ten times its limit, and 150,000 a second allow 33.
+Much of that is the network, whose round trip grows from 1.3 ms to 6.5 under load. But not all: just before, on the same machines, a program that sends a transfer's messages with two inner trips and does no work
+carried 150,000 a second with a typical wait of 12 ms and a p99 of 30. So these machines can't show a p99 of 20 ms, and **tidepool's mean wait is over four times that program's typical one.**
+Locks and the commit before its log are three quarters of it, in 8 remote operations. A transfer waits for the slowest of their owners.
+
+**The last nodes were on slow machines,** and were demoted for it: five nodes, nine times in that minute. Only 42% of the commits got their timestamp beside their claims, and in about half of the seconds almost none did.
+
+**With 24,000 connections the rate swings between 29,000 and 260,000 a second, and the deepest dips are ours.** In seconds 9 to 11, 36 to 38 and 46 to 49, a transfer came to 1.6 to 11.6 retired leaves (`page_detours`), against almost none at other times.
+No machine's stolen time follows the rate. My guess is that leaves of the history's tail, split off ahead, are retired as empty before their rows come. Shallower dips, as in second 21, are not explained.
+
+**A statement at a time, all wait for a lock.** The rate fell in almost every second, from 43,000 at the start of the warm-up to 5,000, as ever more connections stood in a queue, which then took 19 s to drain.
+The busiest fee row is in 2.2% of the transfers. While it is held for a round trip with the client, it allows 35,000 a second on this network when idle, whatever the other limits are.
+
+**The audit** reads 45 million rows in 2.7 s, which is far from its limit, but too short to matter.
+
+So the next gains are in how nodes coordinate: fewer trips in a row for an ordered id, no retiring of the tail's leaves, and increments that overlap in open transactions. Less CPU would not raise these rates.

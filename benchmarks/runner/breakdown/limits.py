@@ -22,7 +22,9 @@ def least_seconds(span: Span, stored_transfers: float) -> dict[str, tuple[float,
         return {"CPU": computing(span, accounts, 3 * ROW_SECONDS)} | storing(span, accounts, ACCOUNT_BYTES)
     count = (span.summary["offered"] or span.summary["tps"]) * len(span.summary["timeline"])
     each = (STATEMENTS + CHANGES) * OPERATION_SECONDS + 2 * client_trips(span) * SOCKET_SECONDS
-    return {"CPU": computing(span, count, each)} | storing(span, count, TRANSFER_BYTES)
+    wait, clients = least_wait(span)[0], span.summary["clients"]
+    connections = count * wait / clients, f"{count / 1e6:.3g} M × {wait * 1e3:.2g} ms / {clients:,}"
+    return {"CPU": computing(span, count, each), "connections": connections} | storing(span, count, TRANSFER_BYTES)
 
 
 def least_wait(span: Span) -> tuple[float, str]:
