@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidepool_base::keep_warm;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{
-    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag, Verified,
+    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag, Verified, after_commit,
 };
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Encoding, Result, SqlError, Type, Value, sql_error};
@@ -50,6 +50,8 @@ pub struct Output {
     /// What was being sent when an interrupt came. It may begin within a message, and goes first.
     backlog: Cell<Vec<u8>>,
     has_notice: Cell<bool>,
+    /// The request that is being answered has done something that no rollback undoes.
+    has_committed: Cell<bool>,
     encoding: Cell<Encoding>,
     keepalive: Cell<Keepalive>,
     node: Arc<NodeSessions>,
@@ -59,7 +61,8 @@ impl Output {
     pub fn new(socket: Socket, node: Arc<NodeSessions>) -> Output {
         let (buffer, statement_start, backlog, has_notice, encoding, keepalive) =
             Default::default();
-        Output { socket, buffer, statement_start, backlog, has_notice, encoding, keepalive, node }
+        let has_committed = Cell::new(false);
+        Output { socket, buffer, statement_start, backlog, has_notice, has_committed, encoding, keepalive, node }
     }
 
     pub fn keepalive(&self) -> Keepalive {
@@ -175,7 +178,7 @@ impl Output {
 
     /// Says why the connection ends, after all that is unsent, and closes it.
     pub async fn close_with(&self, error: &SqlError) {
-        self.report(b'E', "FATAL", error);
+        self.report_error("FATAL", error);
         self.socket.close_with(&self.take_unsent()).await;
     }
 
@@ -275,7 +278,18 @@ impl Output {
     }
 
     pub fn error(&self, error: &SqlError) {
-        self.report(b'E', "ERROR", error);
+        self.report_error("ERROR", error);
+    }
+
+    /// Call this once a ReadyForQuery has been sent. Until then it may be taken back, and the request go on.
+    pub fn end_request(&self) {
+        self.has_committed.set(false);
+    }
+
+    /// **Invariant.** No error that says to retry ends a request that has committed. Every error is written here.
+    fn report_error(&self, severity: &str, error: &SqlError) {
+        let qualified = self.has_committed.get().then(|| after_commit(error)).flatten();
+        self.report(b'E', severity, qualified.as_ref().unwrap_or(error));
     }
 
     fn report(&self, kind: u8, severity: &str, report: &SqlError) {
@@ -317,6 +331,10 @@ impl Client for Output {
         {
             _ = crate::keepalive::configure(&stream, keepalive);
         }
+    }
+
+    fn note_commit(&self) {
+        self.has_committed.set(true);
     }
 
     fn describe_rows(&self, columns: &[OutputColumn], formats: &Formats) {

@@ -125,6 +125,7 @@ impl<'a> Connection<'a> {
         }
         Box::pin(self.session.upgrade_tables()).await;
         self.ready();
+        self.output.end_request();
         loop {
             if let Err(farewell) = self.step().await {
                 return farewell;
@@ -225,8 +226,8 @@ impl<'a> Connection<'a> {
             self.ready();
         }
         // The next request may wait for a lock whose holder waits for this answer.
-        if self.output.is_due() || self.owes_output {
-            self.release_output().await?;
+        if (self.output.is_due() || self.owes_output) && self.release_output().await? && self.is_ready {
+            self.output.end_request();
         }
         Ok(())
     }

@@ -42,6 +42,7 @@ pub(crate) struct Block {
     /// Its one statement "cannot run inside a transaction block", and so commits as soon as it ends.
     pub must_commit: bool,
     /// A routine, or a function of the change feed, has committed part of the work that the client sent as one transaction.
+    /// An explicit block carries that from one request to the next.
     pub has_committed_part: bool,
 }
 
@@ -51,21 +52,6 @@ impl Block {
             Phase::Idle | Phase::Implicit => Status::Idle,
             Phase::Explicit => Status::InTransaction,
             Phase::Failed => Status::Failed,
-        }
-    }
-
-    /// Some errors say that nothing has committed, and a client that believes so would repeat it all.
-    pub fn qualify(&mut self, error: SqlError) -> SqlError {
-        let says_undone =
-            matches!(error.state.as_str(), "40001" | "40P01" | "53100" | "57014" | "57P03");
-        let would_mislead = self.has_committed_part && says_undone;
-        // An explicit block may go on from a savepoint, and fail again.
-        self.has_committed_part &= matches!(self.phase, Phase::Explicit | Phase::Failed);
-        match would_mislead {
-            true => {
-                in_doubt("the transaction failed after it had committed part of its work", error)
-            }
-            false => error,
         }
     }
 

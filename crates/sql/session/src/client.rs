@@ -29,6 +29,9 @@ pub trait Client {
 
     fn notice(&self, _severity: Severity, _notice: &SqlError) {}
 
+    /// The request has done something that no rollback undoes. Until its end, errors must pass through [`crate::after_commit`].
+    fn note_commit(&self) {}
+
     fn start_copy_out(&self, _is_binary: bool, _columns: usize) {}
 
     fn copy_data(&self, _data: &[u8]) {}

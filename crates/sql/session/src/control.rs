@@ -191,7 +191,11 @@ impl Session {
         };
         if let Some(transaction) = &self.transaction {
             self.patiently(Session::vouch_for_locks).await?;
+            let has_work = self.has_work_to_commit();
             self.catalog.commit(transaction).await?;
+            if has_work {
+                self.client.note_commit();
+            }
         }
         joining.into_iter().for_each(|joining| self.notifications.apply(joining));
         self.portals.outlive_transaction();

@@ -127,6 +127,7 @@ impl Session {
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
         let error = self.vouch_for_error(error).await;
+        self.recall_committed_part();
         if is_fatal(self.transaction.as_ref(), &error) || self.request.is_refused_by(&error) {
             self.abort();
             return Failure::Fatal(error);
@@ -144,10 +145,11 @@ impl Session {
         // The answers so far were never checked, and only hanging up takes them back.
         if self.attempt.has_failed_late && error.engine == Some(EngineError::NO_ANSWER) {
             self.abort();
-            return Failure::Fatal(self.block.qualify(error));
+            return Failure::Fatal(error);
         }
         self.audit_denial(&error).await;
-        let error = self.block.qualify(error);
+        // An explicit block may go on from a savepoint, and fail again.
+        self.block.has_committed_part &= matches!(self.block.phase, Phase::Explicit | Phase::Failed);
         self.end_attempt();
         self.enter_failure().await;
         self.alarm.interrupt.clear();

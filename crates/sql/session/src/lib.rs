@@ -63,6 +63,7 @@ pub use login::Identity;
 pub use memory::Shortage;
 pub use notify::Notification;
 pub use replication::{ReplicationCommand, ReplicationOutcome, Stream};
+pub use request::after_commit;
 pub use script::Script;
 pub use session::Session;
 pub use shared::{NodeSessions, ThreadSessions};

@@ -1,6 +1,7 @@
 //! What the client's request is for, which decides what it is told when the node can't serve it.
 //!
-//! "It did not commit" misleads two kinds of request. A transaction manager gives up a decided commit at any error outside
+//! "It did not commit" misleads three kinds of request. One that has committed already would be repeated, since most drivers
+//! report only its last error. A transaction manager gives up a decided commit at any error outside
 //! class 08. And a driver that tidies up after a statement reports a failure as that statement's, or ignores it.
 
 use std::time::Duration;
@@ -129,6 +130,26 @@ impl Session {
         self.block.refuse_if_failed(statement)
     }
 
+    /// Whether a commit of the open transaction would do anything that must not be done twice.
+    pub(crate) fn has_work_to_commit(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|it| it.written_bytes() > 0 || it.has_spilled())
+            || self.catalog.step_count() > 0
+            || self.notifications.mark() > 0
+    }
+
+    /// Part of the open transaction's work is beyond any rollback.
+    pub(crate) fn note_committed_part(&mut self) {
+        self.block.has_committed_part = true;
+        self.client.note_commit();
+    }
+
+    /// Comes before an error, since that part may belong to an earlier request.
+    pub(crate) fn recall_committed_part(&self) {
+        if self.block.has_committed_part {
+            self.client.note_commit();
+        }
+    }
+
     /// For an error that the session could outlive.
     pub(crate) fn failure_of_request(&self, error: SqlError) -> Failure {
         match self.request.purpose {
@@ -148,6 +169,7 @@ impl Session {
 
     /// What to tell the client, whose connection ends because of `cause`.
     pub fn last_word(&self, cause: SqlError) -> SqlError {
+        self.recall_committed_part();
         match self.request.purpose {
             Some(Purpose::Decision) => undecided(cause),
             Some(Purpose::Tidying | Purpose::Reset) => {
@@ -169,6 +191,15 @@ impl Session {
             false => refusal.into(),
         }
     }
+}
+
+/// What a request that has committed is told in place of `error`, if that says that nothing has.
+pub fn after_commit(error: &SqlError) -> Option<SqlError> {
+    let says_undone =
+        matches!(error.state.as_str(), "40001" | "40P01" | "53100" | "57014" | "57P03");
+    says_undone.then(|| {
+        in_doubt("the request failed after it had committed part of its work", error.clone())
+    })
 }
 
 /// Whether the same request may succeed later, or on another node.

@@ -37,6 +37,7 @@ impl Session {
         }
         self.transaction = None;
         self.request.note_prepared(name);
+        self.client.note_commit();
         self.leave_block().await;
         Ok(Outcome::done("PREPARE TRANSACTION"))
     }
@@ -119,6 +120,7 @@ impl Session {
         self.check_finisher(&catalog, prepared.label())?;
         self.catalog.finish_prepared(&finisher, prepared, commits).await?;
         self.request.note_finished(name);
+        self.client.note_commit();
         self.transaction = None;
         self.leave_block().await;
         Ok(Outcome::done(command))

@@ -186,6 +186,7 @@ impl Session {
             && self.transaction().written_bytes() == 0
         {
             (self.transaction, self.block.has_queried) = (None, false);
+            self.client.note_commit();
         }
         outcome
     }
@@ -449,6 +450,7 @@ impl Session {
         let loaded = self.alarm.clone().watch(pin!(copy.finish(self, commits))).await?;
         if loaded.has_committed {
             self.transaction = None;
+            self.client.note_commit();
         }
         self.samples.extend(self.samples.worked_until(), loaded.rows);
         Ok(Outcome::counted("COPY", loaded.rows))

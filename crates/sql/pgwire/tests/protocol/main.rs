@@ -1,5 +1,6 @@
 //! The protocol and sessions, over the engine in memory.
 
+mod after_commits;
 mod beside_ddl;
 mod chains;
 mod domain_parameters;

@@ -152,7 +152,7 @@ impl Session {
         let position = stored_position(self.engine()).await?;
         if !is_transactional {
             transaction.commit().await?;
-            self.block.has_committed_part = true;
+            self.note_committed_part();
         }
         Ok(position)
     }
@@ -161,7 +161,7 @@ impl Session {
     async fn consume(&mut self, slot: &HeldSlot, position: Lsn) -> Result<()> {
         if position > slot.read().await?.confirmed {
             slot.confirm(position, None).await?;
-            self.block.has_committed_part = true;
+            self.note_committed_part();
         }
         Ok(())
     }

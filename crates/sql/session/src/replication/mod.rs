@@ -189,7 +189,7 @@ impl Session {
         reader.fix_snapshot().await?;
         let moment = self.catalog.export_snapshot(&reader).await?;
         let position = slot.start_after(moment, earliest).await?;
-        self.block.has_committed_part = true;
+        self.note_committed_part();
         match is_temporary {
             true => self.replication.temporary_slots.push(Rc::new(slot)),
             false => slot.release().await,
@@ -209,7 +209,7 @@ impl Session {
 
     async fn drop_slot(&mut self, name: &str, waits: bool) -> Result<()> {
         self.acquire_slot(name, waits).await?.remove().await?;
-        self.block.has_committed_part = true;
+        self.note_committed_part();
         self.replication.temporary_slots.retain(|slot| slot.name() != name);
         Ok(())
     }

@@ -861,10 +861,8 @@ impl<'call> Machine<'call> {
         assert_eq!(session.block.phase, Phase::Implicit);
         let modes = session.block.modes;
         session.make_final().await?;
-        let has_effect = session.transaction().written_bytes() > 0
-            || session.catalog.has_changes()
-            || session.notifications.mark() > 0;
-        let has_committed_part = session.block.has_committed_part || commits && has_effect;
+        let has_committed_part =
+            session.block.has_committed_part || commits && session.has_work_to_commit();
         if commits {
             session.commit().await?;
         } else {
