@@ -17,6 +17,7 @@ use crate::backend::{Output, lost};
 use crate::frontend::{MAX_SMALL_MESSAGE_BYTES, Reader};
 use crate::lobby::Place;
 use crate::socket::{DetachedSocket, Input, Socket, Stream};
+use crate::tls::refusal_of_certificate;
 use crate::{Server, keepalive};
 
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -152,7 +153,11 @@ impl Server {
 
 /// Reads a length that counts itself, and returns what it covers.
 pub(crate) async fn read_packet(socket: &Socket, input: &mut Input) -> Result<Vec<u8>> {
-    input.expect(socket, 4).await.map_err(lost)?;
+    // The handshake of TLS happens within the first read.
+    input.expect(socket, 4).await.map_err(|error| match refusal_of_certificate(&error) {
+        Some(refusal) => sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{refusal}"),
+        None => lost(error),
+    })?;
     let length = u32::from_be_bytes(Reader(input.take(4)).array()?) as usize;
     if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {
         bail!(PROTOCOL_VIOLATION, "invalid length of startup packet");

@@ -14,6 +14,7 @@ mod keepalive;
 mod lobby;
 mod login;
 mod replication;
+mod revocations;
 mod scram;
 mod server;
 mod socket;

@@ -47,7 +47,7 @@ pub struct ClientOptions {
     /// The authorities whose certificates clients may show, in PEM. The common name is the user
     #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CLIENT_CA")]
     pub tls_client_ca: Option<PathBuf>,
-    /// Those authorities' lists of revoked certificates, in PEM
+    /// Those authorities' lists of revoked certificates, in PEM. It is read again when it changes
     #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CLIENT_CRL", requires = "tls_client_ca")]
     pub tls_client_crl: Option<PathBuf>,
     /// What a login needs, given --tls-client-ca [default: or-password]
@@ -128,6 +128,8 @@ pub enum SetupError {
     Unusable(#[from] rustls::Error),
     #[error("the authorities for clients' certificates cannot be used: {0}")]
     Authorities(#[from] rustls::server::VerifierBuilderError),
+    #[error("{} has a list of revoked certificates that is damaged, or not of version 2 (OpenSSL needs `crlnumber` for that): {cause}", path.display())]
+    Revocations { path: PathBuf, cause: x509_cert::der::Error },
     #[error("could not make a TLS certificate: {0}")]
     SelfSigned(#[from] rcgen::Error),
 }

@@ -6,9 +6,13 @@ use std::sync::Arc;
 use ring::digest;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{CertificateError, InconsistentKeys, RootCertStore, ServerConfig};
+use x509_cert::der::{Decode, Encode};
+use x509_cert::{Certificate, Version};
 
+use crate::revocations::{Authorities, ClientVerifier};
 use crate::{ClientOptions, SetupError};
 
 pub struct Tls {
@@ -36,12 +40,18 @@ impl Tls {
         };
         #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let binding = chain.first().and_then(|leaf| end_point_hash(leaf));
+        let own = CertifiedKey::new(chain, provider.key_provider.load_private_key(key)?);
+        check_key(&own)?;
+        let own = Arc::new(SingleCertAndKey::from(own));
         let configure = |verifier| {
             let mut config = ServerConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier)
-                .with_single_cert(chain.clone(), key.clone_key())?;
+                .with_cert_resolver(own.clone());
             config.alpn_protocols = vec![b"postgresql".to_vec()];
+            // A session that is resumed would skip the check of its certificate.
+            config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
             Ok::<_, SetupError>(config)
         };
@@ -50,19 +60,48 @@ impl Tls {
         if let Some(path) = &options.tls_client_ca {
             let mut roots = RootCertStore::empty();
             read_all(path)?.into_iter().try_for_each(|authority| roots.add(authority))?;
-            let revoked = options.tls_client_crl.as_deref().map(read_all).transpose()?;
-            // A client without one is told so by the login, in words that it can show.
-            verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
-                .with_crls(revoked.unwrap_or_default())
-                .allow_unauthenticated()
-                .build()?;
+            let (lists, provider) = (options.tls_client_crl.clone(), provider.clone());
+            let authorities = Authorities { roots: roots.into(), lists, provider };
+            verifier = Arc::new(ClientVerifier::new(authorities)?);
         }
-        let binding = chain.first().and_then(|leaf| end_point_hash(leaf));
         Ok(Tls { config: Arc::new(configure(verifier)?), for_browsers, binding })
     }
 }
 
-fn read_all<Item: PemObject>(path: &Path) -> Result<Vec<Item>, SetupError> {
+/// rustls can show a certificate of version 1, which OpenSSL makes when it is given no extensions. It only can't read one.
+fn check_key(own: &CertifiedKey) -> Result<(), rustls::Error> {
+    let leaf = Certificate::from_der(own.end_entity_cert()?).map(|it| it.tbs_certificate);
+    let matches = match (leaf, own.key.public_key()) {
+        (Ok(leaf), Some(key)) if leaf.version == Version::V1 => {
+            leaf.subject_public_key_info.to_der().is_ok_and(|it| it == key.as_ref())
+        }
+        _ => return own.keys_match(),
+    };
+    if matches { Ok(()) } else { Err(InconsistentKeys::KeyMismatch.into()) }
+}
+
+/// Why the client's certificate was refused, if that is what ended its handshake.
+pub fn refusal_of_certificate(error: &std::io::Error) -> Option<String> {
+    use CertificateError::{ExpiredRevocationListContext, Other, Revoked, UnknownRevocationStatus};
+    let cause = match error.get_ref()?.downcast_ref()? {
+        rustls::Error::InvalidCertificate(Revoked) => "it is revoked".to_owned(),
+        rustls::Error::InvalidCertificate(ExpiredRevocationListContext { .. }) => {
+            "its authority's newest list in --tls-client-crl has expired".to_owned()
+        }
+        rustls::Error::InvalidCertificate(UnknownRevocationStatus) => {
+            "--tls-client-crl lacks a list of one of its authorities".to_owned()
+        }
+        rustls::Error::InvalidCertificate(Other(it)) if it.to_string() == "UnsupportedCertVersion" => {
+            "it is not of X.509 version 3; sign it again with an extension, such as basicConstraints".to_owned()
+        }
+        rustls::Error::InvalidCertificate(other) => other.to_string(),
+        other @ rustls::Error::InvalidCertRevocationList(_) => other.to_string(),
+        _ => return None,
+    };
+    Some(format!("the client's certificate was refused: {cause}"))
+}
+
+pub fn read_all<Item: PemObject>(path: &Path) -> Result<Vec<Item>, SetupError> {
     let items: Result<Vec<_>, _> = Item::pem_file_iter(path).and_then(Iterator::collect);
     let some =
         |items: Vec<_>| Some(items).filter(|it| !it.is_empty()).ok_or(pem::Error::NoItemsFound);

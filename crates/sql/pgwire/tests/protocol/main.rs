@@ -2,6 +2,7 @@
 
 mod after_commits;
 mod beside_ddl;
+mod certificates;
 mod chains;
 mod domain_parameters;
 mod drains;
