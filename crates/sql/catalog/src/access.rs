@@ -32,6 +32,8 @@ pub struct Role {
     /// Those of its settings that a superuser is known to have stored, each with its database if it is for one.
     /// Earlier releases let any role store its own `pgaudit.` settings.
     pub vouched_settings: Vec<(Option<ObjectId>, String)>,
+    /// See [`crate::Catalog::keeps_audited_constants`].
+    pub is_since_hidden_constants: bool,
 }
 
 impl Role {
@@ -55,6 +57,7 @@ impl Role {
             default_grants: Vec::new(),
             comment: None,
             vouched_settings: Vec::new(),
+            is_since_hidden_constants: true,
         }
     }
 }

@@ -21,6 +21,7 @@ impl Audited {
         rows(
             admin,
             "CREATE EXTENSION pgaudit; CREATE USER clerk PASSWORD 'secret'; CREATE ROLE auditor;
+             ALTER DATABASE tidepool SET tidepool.audit_constants = on;
              CREATE TABLE cards (id int PRIMARY KEY, pin text, uses int); CREATE TABLE notes (id int);
              CREATE VIEW pins AS SELECT pin FROM cards; GRANT ALL ON cards, notes, pins TO PUBLIC;
              CREATE FUNCTION peek() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(pin) FROM cards); END';

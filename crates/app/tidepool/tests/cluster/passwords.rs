@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use tidepool_testbed::rows;
+use tidepool_testbed::{rows, sqlstate};
 
 use crate::start;
 
@@ -40,7 +40,8 @@ fn no_statement_logs_a_password() {
     let admin = &mut cluster.connect(0);
     rows(
         admin,
-        "CREATE ROLE teller; SET pgaudit.log = 'all'; SET pgaudit.log_parameter = on; SET log_statement = 'all'",
+        "CREATE ROLE teller; SET pgaudit.log = 'all'; SET pgaudit.log_parameter = on; SET log_statement = 'all';
+         SET tidepool.audit_constants = on",
     );
     for statement in STATEMENTS {
         if let Err(error) = admin.batch_execute(statement) {
@@ -56,4 +57,36 @@ fn no_statement_logs_a_password() {
     assert!(leaks.is_empty(), "{leaks:#?}");
     assert!(log.contains("FUNCTION,public.renew") && log.contains("in plain sight"));
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[test]
+fn a_new_cluster_logs_no_string_whatever_it_is_called() {
+    let cluster = start("--nodes 1");
+    let admin = &mut cluster.connect(0);
+    rows(
+        admin,
+        "CREATE ROLE teller; CREATE TABLE kept (id int, phrase text);
+         SET pgaudit.log = 'all'; SET pgaudit.log_parameter = on; SET log_statement = 'all'",
+    );
+    for statement in [
+        "SELECT set_config('app.phrase', 'sesame', false)",
+        "INSERT INTO kept VALUES (4711, 'sesame')",
+        "SET app.phrase = sesame",
+        "ALTER ROLE teller SET app.phrase TO \"sesame\"",
+        "SELECT $x$sesame$x$, E'sesame', U&'sesame', N'sesame', 'open'\n'sesame' -- sesame",
+        "DO $$ BEGIN EXECUTE format('INSERT INTO kept VALUES (1, %L)', (SELECT min(phrase) FROM kept)); END $$",
+        "PREPARE keep(text) AS INSERT INTO kept VALUES (2, $1); EXECUTE keep('sesame')",
+        "SET search_path = public, elsewhere",
+    ] {
+        rows(admin, statement);
+    }
+    admin.execute("INSERT INTO kept VALUES ($1, $2)", &[&815, &"sesame"]).unwrap();
+
+    let log = std::fs::read_to_string(cluster.process("node0").log).unwrap();
+    let leaks: Vec<_> = log.lines().filter(|line| line.contains("sesame")).collect();
+    assert!(leaks.is_empty(), "{leaks:#?}");
+    for shown in ["INSERT INTO kept VALUES (4711, '...')", "815,<redacted>", "public, elsewhere"] {
+        assert!(log.contains(shown), "{shown}");
+    }
+    assert_eq!(sqlstate(admin, "SET ROLE teller; SET tidepool.audit_constants = on"), "42501");
 }

@@ -1,6 +1,7 @@
 //! Who changed the schema, the roles or their grants, and who was denied something, is always logged. Settings add
 //! a `trail` of reads and writes.
 
+mod constants;
 mod passwords;
 mod policy;
 mod room;
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 pub(crate) use self::policy::{Classes, Policy};
 pub(crate) use self::trail::Trail;
 use crate::Session;
+use crate::settings::definitions::AUDIT_CONSTANTS;
 use crate::statistics::setting_values::SettingValues;
 
 fn is_logged_definition(statement: &NodeEnum) -> bool {
@@ -37,7 +39,10 @@ impl Session {
         let outcome = run(self).await;
         // Without a transaction, the statement was turned away before it began.
         if let Some(transaction) = self.transaction.as_ref().filter(|_| is_logged) {
-            let statement = without_strings(text);
+            let statement = match self.settings.is_on(AUDIT_CONSTANTS) {
+                true => without_strings(text),
+                false => without_strings(&constants::with_constants_hidden(text)),
+            };
             tracing::info!(
                 target: "audit",
                 user = self.login.role.name,

@@ -6,6 +6,7 @@ use tidepool_query::ast::ObjectType;
 
 use crate::Severity;
 use crate::settings::Settings;
+use crate::settings::definitions::AUDIT_CONSTANTS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
@@ -122,6 +123,8 @@ pub(crate) struct Policy {
     pub logs_each_relation: bool,
     pub logs_text: bool,
     pub logs_text_once: bool,
+    /// Strings are shown, in texts and as parameters, unless they seem to be passwords.
+    pub logs_constants: bool,
     /// Of a parameter, if parameters are logged.
     pub parameter_bytes: Option<usize>,
     /// If the client is told too.
@@ -159,6 +162,7 @@ impl Policy {
             logs_each_relation: settings.is_on("pgaudit.log_relation"),
             logs_text: settings.is_on("pgaudit.log_statement"),
             logs_text_once: settings.is_on("pgaudit.log_statement_once"),
+            logs_constants: settings.is_on(AUDIT_CONSTANTS),
             parameter_bytes: (settings.is_on("pgaudit.log_parameter"))
                 .then(|| most_bytes().filter(|&it| it > 0).unwrap_or(usize::MAX)),
             notice: Severity::named(settings.get("pgaudit.log_level"))

@@ -15,6 +15,7 @@ use tidepool_txn::EngineError;
 use tidepool_types::{Result, Value, sql_error};
 use tokio::time::Instant;
 
+use super::constants::{is_written_bare, with_constants_hidden};
 use super::passwords::{calls_with_password, may_call_with_password, mentions_password};
 use super::policy::{Class, Policy};
 use super::targets::{Target, qualified, targets};
@@ -139,7 +140,7 @@ impl Session {
         self.trail.has_password = mentions_password(text) || self.passes_password(prepared);
         if policy.statements.include(self.class_of(prepared)) {
             self.trail.statements_logged += 1;
-            let (text, parameters) = self.redact(text, arguments, usize::MAX);
+            let (text, parameters) = self.redact(policy, text, arguments, usize::MAX);
             let (number, head) = (self.trail.statements_logged, "statement: ".to_owned());
             self.notice(Severity::Log, &sql_error!(SUCCESSFUL_COMPLETION, "{head}{text}"));
             self.trail.unwritten.push(Line { number, head, tail: text.into(), parameters });
@@ -363,7 +364,7 @@ impl Session {
         };
         let (parameters, most_bytes) =
             policy.parameter_bytes.map_or((&[][..], 0), |most| (parameters, most));
-        let (text, parameters) = self.redact(text.unwrap_or(&clients), parameters, most_bytes);
+        let (text, parameters) = self.redact(policy, text.unwrap_or(&clients), parameters, most_bytes);
         let absent = if policy.parameter_bytes.is_some() { "<none>" } else { OMITTED };
         format!("{},{}", csv(&text), csv(parameters.as_deref().unwrap_or(absent)))
     }
@@ -371,6 +372,7 @@ impl Session {
     /// A text and its list of parameters, as the log may show them. Neither reaches it in any other way.
     fn redact(
         &self,
+        policy: &Policy,
         text: &str,
         parameters: &[Value],
         most_bytes: usize,
@@ -378,13 +380,19 @@ impl Session {
         let has_password = self.trail.has_password || mentions_password(text);
         let field = |value: &Value| match value.to_text(&self.context) {
             _ if value.is_null() => "<null>".to_owned(),
+            _ if !policy.logs_constants && !is_written_bare(value) => "<redacted>".to_owned(),
             text if has_password || mentions_password(&text) => "<redacted>".to_owned(),
             text if text.len() > most_bytes => "<long param suppressed>".to_owned(),
             text => csv(&text).into_owned(),
         };
         let listed = (!parameters.is_empty())
             .then(|| Vec::from_iter(parameters.iter().map(field)).join(","));
-        (if has_password { without_strings(text) } else { text.to_owned() }, listed)
+        let text = match (has_password, policy.logs_constants) {
+            (true, _) => without_strings(text),
+            (false, false) => with_constants_hidden(text),
+            (false, true) => text.to_owned(),
+        };
+        (text, listed)
     }
 
     fn is_first_time(&mut self, line: String) -> bool {

@@ -64,9 +64,18 @@ pub(crate) const REPORTED: [&str; 13] = [
 /// Keeps other roles' code from running with the session's rights. See docs/moving.md.
 pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
 
+/// Whether the audit trail shows strings. See docs/audit-trail.md.
+pub(crate) const AUDIT_CONSTANTS: &str = "tidepool.audit_constants";
+
+/// Whether settings with this before their dot are built in, and not an application's.
+pub(crate) fn is_ours(prefix: &str) -> bool {
+    ["tidepool", "pgaudit"].iter().any(|it| it.eq_ignore_ascii_case(prefix))
+}
+
 /// Only a superuser may choose these: they protect others, or keep watch on the session.
 pub(crate) fn is_privileged(key: &str) -> bool {
     key.starts_with("pgaudit.")
+        || key == AUDIT_CONSTANTS
         || matches!(key, "log_min_duration_statement" | "log_statement" | "max_slot_wal_keep_size")
         || matches!(key, "session_replication_role" | "tidepool.temporary_table_limit")
 }
@@ -113,6 +122,7 @@ static ALL: &[Definition] = &[
     setting("tcp_keepalives_count", "3", Integer(0, i32::MAX as i64)),
     setting("tcp_keepalives_idle", "30", Integer(0, i32::MAX as i64)),
     setting("tcp_keepalives_interval", "10", Integer(0, i32::MAX as i64)),
+    setting(AUDIT_CONSTANTS, "off", Switch),
     setting(CONFINE_CODE, "off", Switch),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
@@ -271,8 +281,6 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     if let Some(found) = BY_KEY.get(name).or_else(|| BY_KEY.get(&name.to_ascii_lowercase())) {
         return Ok(Some(found));
     }
-    let is_ours =
-        |prefix: &str| ["tidepool", "pgaudit"].iter().any(|it| it.eq_ignore_ascii_case(prefix));
     let is_custom = name.split_once('.').is_some_and(|(prefix, _)| !is_ours(prefix));
     let is_identifier = |part: &str| {
         let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();

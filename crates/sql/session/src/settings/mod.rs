@@ -2,7 +2,7 @@
 
 mod changes;
 mod defaults;
-mod definitions;
+pub(crate) mod definitions;
 mod statements;
 
 use std::collections::BTreeMap;
