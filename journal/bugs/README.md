@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 884: 854 fixed, 9 refused, 8 left, 13 no bug.
+Of 888: 858 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -19,6 +19,7 @@ Of 884: 854 fixed, 9 refused, 8 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| security | [The audit trail logged a password that was not called one](audit-logged-unnamed-passwords.md) | fixed |
 | security | [The audit trail logged a password that a block passed to a routine](audit-logs-a-password-that-a-block-passes-on.md) | fixed |
 | security | [The audit trail logged passwords](audit-logs-passwords.md) | fixed |
 | security | [The audit trail logged a password if its routine was spelled unusually](audit-missed-a-routine-by-its-spelling.md) | fixed |
@@ -29,9 +30,11 @@ Of 884: 854 fixed, 9 refused, 8 left, 13 no bug.
 | security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
+| security | [Under the shipped unit, journald dropped audit records](journald-drops-audit-records.md) | fixed |
 | security | [A trigger that its table's owner restored got the owner's rights](owner-restored-a-trigger-as-its-own.md) | fixed |
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
 | security | [A restored trigger ran as its table's owner in spite of `confine_code`](restored-trigger-lost-its-maker.md) | fixed |
+| security | [A revoked certificate logged in if an older list came first](revoked-certificate-logs-in.md) | fixed |
 | security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
 | security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
 | security | [Two spellings let a secret into the log and the statistics](secrets-in-execute-and-set.md) | fixed |
@@ -649,6 +652,12 @@ Of 884: 854 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 | promise | [An upsert under an older snapshot got 40001 after REINDEX](upsert-fails-after-reindex.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
+
+## sessions
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A query string or a pipeline was told to retry after it had committed](request-says-retry-after-its-commit.md) | fixed |
 
 ## snapshots
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 use tidepool_base::keep_warm;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{
-    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag, Verified, after_commit,
+    Client, Formats, Keepalive, NodeSessions, STALE_PLAN, Severity, Status, Tag, Verified,
+    after_commit,
 };
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Encoding, Result, SqlError, Type, Value, sql_error};
@@ -62,7 +63,17 @@ impl Output {
         let (buffer, statement_start, backlog, has_notice, encoding, keepalive) =
             Default::default();
         let has_committed = Cell::new(false);
-        Output { socket, buffer, statement_start, backlog, has_notice, has_committed, encoding, keepalive, node }
+        Output {
+            socket,
+            buffer,
+            statement_start,
+            backlog,
+            has_notice,
+            has_committed,
+            encoding,
+            keepalive,
+            node,
+        }
     }
 
     pub fn keepalive(&self) -> Keepalive {

@@ -226,7 +226,10 @@ impl<'a> Connection<'a> {
             self.ready();
         }
         // The next request may wait for a lock whose holder waits for this answer.
-        if (self.output.is_due() || self.owes_output) && self.release_output().await? && self.is_ready {
+        if (self.output.is_due() || self.owes_output)
+            && self.release_output().await?
+            && self.is_ready
+        {
             self.output.end_request();
         }
         Ok(())

@@ -149,7 +149,8 @@ impl Session {
         }
         self.audit_denial(&error).await;
         // An explicit block may go on from a savepoint, and fail again.
-        self.block.has_committed_part &= matches!(self.block.phase, Phase::Explicit | Phase::Failed);
+        self.block.has_committed_part &=
+            matches!(self.block.phase, Phase::Explicit | Phase::Failed);
         self.end_attempt();
         self.enter_failure().await;
         self.alarm.interrupt.clear();

@@ -41,7 +41,11 @@ fn a_request_that_has_committed_is_not_told_to_retry() {
                 (&["BEGIN", "CREATE TABLE made ()", "COMMIT"], "DROP TABLE made"),
                 (&[PAYMENT[0], PAYMENT[1], "PREPARE TRANSACTION 'one'"], "COMMIT PREPARED 'one'"),
             ] {
-                assert_eq!(send(&mut client, &[work, &[failure]].concat()), "ERROR 08007", "{work:?}");
+                assert_eq!(
+                    send(&mut client, &[work, &[failure]].concat()),
+                    "ERROR 08007",
+                    "{work:?}"
+                );
                 client.query(tidying).lines();
                 assert_eq!(send(&mut client, &[failure]), format!("ERROR {state}"), "{work:?}");
             }
@@ -60,7 +64,11 @@ fn nor_is_a_pipeline_whose_statement_commits_by_itself() {
         "CREATE INDEX CONCURRENTLY ON payments (id)",
         "CREATE DATABASE other",
     ] {
-        assert_eq!(as_pipeline(&mut client, &[work, "SELECT fail('40001')"]), "ERROR 08007", "{work}");
+        assert_eq!(
+            as_pipeline(&mut client, &[work, "SELECT fail('40001')"]),
+            "ERROR 08007",
+            "{work}"
+        );
     }
 }
 
@@ -98,7 +106,9 @@ fn a_request_that_runs_again_remembers_its_commit() {
     let guess = "CREATE FUNCTION count_or_fail() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
         UPDATE counters SET count = count + 1 WHERE id = 1;
         IF NOT found THEN RAISE USING errcode = '40001'; END IF; END $$";
-    client.query(&format!("CREATE TABLE counters (id int PRIMARY KEY, count int); {guess}")).lines();
+    client
+        .query(&format!("CREATE TABLE counters (id int PRIMARY KEY, count int); {guess}"))
+        .lines();
     for send in [as_string, as_pipeline] {
         let request = [&PAYMENT[..], &["BEGIN", "SELECT count_or_fail()"]].concat();
         assert_eq!(send(&mut client, &request), "ERROR 08007");

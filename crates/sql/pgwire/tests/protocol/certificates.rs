@@ -19,7 +19,10 @@ impl Authority {
         let it = Authority(tempfile::tempdir().unwrap());
         it.openssl(&format!("req -x509 {KEY} -keyout ca.key -out ca.crt -subj /CN=bank"));
         let section = "database=index\ndefault_md=sha256\ndefault_crl_days=30\n";
-        it.write("ca.cnf", &format!("[ca]\ndefault_ca=v2\n[v2]\n{section}crlnumber=number\n[v1]\n{section}"));
+        it.write(
+            "ca.cnf",
+            &format!("[ca]\ndefault_ca=v2\n[v2]\n{section}crlnumber=number\n[v1]\n{section}"),
+        );
         it.write("index", "");
         it.write("number", "FF\n");
         it.write("extensions", "basicConstraints=CA:false\n");
@@ -40,7 +43,9 @@ impl Authority {
 
     fn issue(&self, name: &str, how: &str) {
         self.openssl(&format!("req -new {KEY} -keyout {name}.key -out request -subj /CN={name}"));
-        self.openssl(&format!("x509 -req -in request -CA ca.crt -CAkey ca.key -out {name}.crt {how}"));
+        self.openssl(&format!(
+            "x509 -req -in request -CA ca.crt -CAkey ca.key -out {name}.crt {how}"
+        ));
     }
 
     fn ca(&self, line: &str) -> String {
@@ -55,7 +60,10 @@ impl Authority {
 
     fn logs_in(&self, server: &TestServer, parameters: &str) -> bool {
         let mut psql = Command::new("psql");
-        psql.arg(format!("host=localhost hostaddr=127.0.0.1 port={} user=tidepool {parameters}", server.port));
+        psql.arg(format!(
+            "host=localhost hostaddr=127.0.0.1 port={} user=tidepool {parameters}",
+            server.port
+        ));
         psql.args(["-Xwc", "SELECT"]).current_dir(self.0.path()).output().unwrap().status.success()
     }
 }
@@ -69,7 +77,8 @@ fn an_authoritys_newest_list_counts_wherever_it_is_in_the_file() {
     let same_second = "-gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20990101000000Z";
     let old = bank.ca(same_second);
     bank.ca("-revoke tidepool.crt");
-    let logs_in = |lists: &[&str]| bank.logs_in(&TestServer::with(bank.options(&lists.concat())), CERTIFIED);
+    let logs_in =
+        |lists: &[&str]| bank.logs_in(&TestServer::with(bank.options(&lists.concat())), CERTIFIED);
     assert!(logs_in(&[&old]));
     for new in [bank.ca(same_second), bank.ca("-gencrl")] {
         assert_eq!([logs_in(&[&old, &new]), logs_in(&[&new, &old])], [false; 2]);
@@ -80,7 +89,8 @@ fn an_authoritys_newest_list_counts_wherever_it_is_in_the_file() {
 fn a_list_that_has_expired_admits_no_one_until_it_is_renewed() {
     let bank = Authority::new();
     bank.issue("tidepool", EXTENSIONS);
-    let expired = bank.ca("-gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20200201000000Z");
+    let expired =
+        bank.ca("-gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20200201000000Z");
     let server = TestServer::with(bank.options(&expired));
     assert!(!bank.logs_in(&server, CERTIFIED));
     bank.write("lists", &(expired + &bank.ca("-gencrl")));

@@ -20,7 +20,9 @@ pub(super) fn with_constants_hidden(text: &str) -> String {
         let (start, kind) = (token.start as usize, token.token());
         let Some(word) = text.get(start..token.end as usize) else { continue };
         // Only white space belongs between tokens. Anything else would be the rest of one.
-        shown.extend(text.get(end..start).unwrap_or_default().chars().filter(|it| it.is_whitespace()));
+        shown.extend(
+            text.get(end..start).unwrap_or_default().chars().filter(|it| it.is_whitespace()),
+        );
         end = token.end as usize;
         if matches!(kind, SqlComment | CComment) {
             shown.push(' ');
@@ -29,10 +31,12 @@ pub(super) fn with_constants_hidden(text: &str) -> String {
         let was_name = values == SettingValues::Name;
         let is_value = values.is_value(word);
         if values == SettingValues::Name {
-            is_own_setting = was_name && (is_own_setting || word.contains('.') && !is_ours(last_word));
+            is_own_setting =
+                was_name && (is_own_setting || word.contains('.') && !is_ours(last_word));
         }
         last_word = word;
-        let is_hidden = is_value && is_own_setting || matches!(kind, Sconst | Usconst | Bconst | Xconst);
+        let is_hidden =
+            is_value && is_own_setting || matches!(kind, Sconst | Usconst | Bconst | Xconst);
         shown.push_str(if is_hidden { "'...'" } else { word });
     }
     shown.trim_end().to_owned()

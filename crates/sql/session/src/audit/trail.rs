@@ -364,7 +364,8 @@ impl Session {
         };
         let (parameters, most_bytes) =
             policy.parameter_bytes.map_or((&[][..], 0), |most| (parameters, most));
-        let (text, parameters) = self.redact(policy, text.unwrap_or(&clients), parameters, most_bytes);
+        let (text, parameters) =
+            self.redact(policy, text.unwrap_or(&clients), parameters, most_bytes);
         let absent = if policy.parameter_bytes.is_some() { "<none>" } else { OMITTED };
         format!("{},{}", csv(&text), csv(parameters.as_deref().unwrap_or(absent)))
     }
