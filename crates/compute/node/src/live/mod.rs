@@ -509,7 +509,7 @@ impl LiveShard {
                     }
                     Event::Nomination { owner, nomination } => transactions
                         .with(nomination.patron.0.number, |it| {
-                            it.handle_nomination(shard, owner, *nomination)
+                            it.handover.handle_nomination(shard, it.id.number, owner, *nomination)
                         }),
                     Event::Verdict(verdict) => {
                         transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))

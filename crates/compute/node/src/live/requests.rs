@@ -59,7 +59,7 @@ impl LiveShard {
 
     pub fn release_snapshot(&mut self, id: TransactionId, snapshot: Timestamp) {
         if let Some(transaction) = self.transactions.get_mut(id.number) {
-            transaction.release_snapshot(snapshot);
+            transaction.snapshots.release(snapshot);
         }
     }
 

@@ -41,7 +41,7 @@ impl Relock {
 
     fn ask(&mut self, shard: &mut Services, transaction: &mut Transaction) {
         let mut grants = Vec::with_capacity(transaction.held.len());
-        for (row, held) in &transaction.held {
+        for (row, held) in transaction.held.iter() {
             grants.extend(held.grants().map(|grant| (row.clone(), held.location, grant)));
         }
         // One page's locks then arrive together.
@@ -52,12 +52,12 @@ impl Relock {
         for (row, location, (mode, premise)) in grants {
             let want = Want {
                 is_bulk: true,
-                principal: transaction.principal(),
+                principal: transaction.role.principal(),
                 handover,
                 ..Want::new(mode, premise)
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
-            let (id, ticket) = (transaction.id, transaction.take_tickets(1));
+            let (id, ticket) = (transaction.id, transaction.tickets.take(1));
             shard.cache.submit(id, ticket, row.tree, Some(location), lock);
             self.unanswered.insert((id.number, ticket), row);
         }

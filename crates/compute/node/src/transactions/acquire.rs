@@ -15,7 +15,6 @@ use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
-use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{
     Awaited, Commit, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply, RowKey,
     TableLock, WaitPolicy,
@@ -23,8 +22,7 @@ use tidepool_protocol::{
 
 use crate::services::Services;
 use crate::transactions::claims::{Terms, claim};
-use crate::transactions::following::{Offer, Place};
-use crate::transactions::held::Held;
+use crate::transactions::following::Link;
 use crate::transactions::leafwise::{ascends, last_leaf};
 use crate::transactions::overdue::Watch;
 use crate::transactions::read::error_of;
@@ -377,12 +375,12 @@ impl Acquisition {
                 self.queued_since.get_or_insert(shard.now);
             }
             let is_claim = matches!(self.purpose, Purpose::Commit(_));
-            let principal = asker.principal().or_else(|| asker.redeemed());
+            let principal = asker.role.principal().or_else(|| asker.phase.redeemed());
             let mut want = Want { is_claim, principal, ..item.want.clone() };
             // A refusal for width would cost it its turn, and what it has learnt by waiting.
             want.most_bytes.take_if(|_| self.queued_since.is_some());
-            if asker.writes_intents && !want.is_blind() {
-                want.writer = asker.writer;
+            if asker.role.is_batch() && !want.is_blind() {
+                want.writer = asker.role.writer();
             }
             if is_last && matches!(self.purpose, Purpose::Lock | Purpose::Reserve) {
                 (want.handover, self.predecessor) = (Handover::Takes, None);
@@ -397,7 +395,7 @@ impl Acquisition {
             let ticket = ticket_at(self.first, index);
             if want.may_be_local()
                 && Shortcut::LocalLocks.is_on()
-                && !asker.held.contains_key(&item.row)
+                && !asker.held.has(&item.row)
                 && shard.cache.lock_locally(asker.id, ticket, &item.row, &want).is_some()
             {
                 return;
@@ -440,7 +438,7 @@ impl Acquisition {
                 let keys = items.iter().map(|it| it.row.key.clone()).collect();
                 let lock = Action::LockMany {
                     keys,
-                    want: Want { principal: asker.principal(), ..items[0].want.clone() },
+                    want: Want { principal: asker.role.principal(), ..items[0].want.clone() },
                 };
                 shard.cache.submit(
                     asker.id,
@@ -481,28 +479,6 @@ impl Transaction {
         }
     }
 
-    pub fn keep_marks_after(&mut self, times: impl IntoIterator<Item = Timestamp>) {
-        self.awaited_since = times.into_iter().chain(self.awaited_since).min();
-    }
-
-    /// For each report. A wait without a snapshot holds pruning back as a snapshot would.
-    pub fn pin_marks(&mut self, now: Moment) {
-        let since = match &self.work {
-            Work::Acquiring(acquisition) | Work::Suspended(acquisition) => {
-                acquisition.keeps_marks_after()
-            }
-            _ => None,
-        };
-        let since = since.into_iter().chain(self.awaited_since).min();
-        let known = self.pinned_marks.filter(|&(pinned, _)| Some(pinned) == since);
-        self.pinned_marks = known.or(since.map(|since| (since, now)));
-    }
-
-    /// See [`Want::principal`].
-    pub fn principal(&self) -> Option<TransactionId> {
-        if self.writes_intents { self.companion } else { self.leader }
-    }
-
     pub fn start_lock(
         &mut self,
         shard: &mut Services,
@@ -517,10 +493,8 @@ impl Transaction {
 
             _ => (Premise::Fetch, policy),
         };
-        let writer = self.writer;
-        if let ([row], WriterId::AT_WORK) = (&rows[..], mode) {
-            self.writer = writer.or(WriterId::of_outcome_key(row));
-        }
+        let writer = self.role.writer();
+        self.role.note_lock(&rows, mode);
         let items = rows.into_iter().map(|row| {
             let mut item = Item::new(row, mode, premise.clone(), false);
 
@@ -565,8 +539,8 @@ impl Transaction {
         // A stronger lock on a row would wait for its own followers there.
         let strengthens =
             |row: &RowKey| items.iter().any(|it| it.row == *row && it.want.mode.writes());
-        self.withdraw_offers(shard, strengthens);
-        self.review_nominations(&items);
+        self.chains.withdraw(shard, &mut self.tickets, strengthens);
+        self.handover.review_nominations(&self.tickets, &self.held, &items);
         shard.fresh_rows.send_if(&mut shard.cache, |fresh| {
             items.len() >= LEAST_BULK_LOCKS || items.iter().any(|it| it.row == fresh.key)
         });
@@ -643,9 +617,10 @@ impl Transaction {
         }
         let Item { is_mark, want: Want { is_brief, .. }, .. } = acquisition.items[index];
         if !is_mark {
-            self.raise_floor(floor.filter(|_| is_brief));
+            self.early_stamp.raise_floor(floor.filter(|_| is_brief));
         }
-        self.raise_floor_of_draw(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
+        self.early_draw
+            .raise_floor(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
         let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
         self.cost.contended_locks += u64::from(matches!(
             outcome,
@@ -665,30 +640,16 @@ impl Transaction {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
             _ => None,
         };
-        let place = |predecessor, offer, is_in_demand| Place {
-            row: row.clone(),
-            grant: ticket,
-            location,
-            predecessor,
-            offer,
-            is_in_demand,
-            is_lost: false,
-            is_refuted: false,
-            is_watched: false,
-            took_forecast: false,
-        };
         // One that makes no forecast is most likely open to its client, which may hear nothing until then.
         let will_wait_for_predecessor =
             forecast.is_none() && matches!(outcome, Outcome::Chained { predecessor: Some(_), .. });
-        let since = shard.now;
-        let offer = |row| Some(Offer { version: ticket, row, since });
         acquisition.items[index].state = match outcome {
             Outcome::Granted(fetched) => {
                 if fetched.is_some() && want.mode.writes() {
                     shard.crowds.note(row, 0);
                 }
                 if forecast.is_some() {
-                    self.chains.join(place(None, offer(None), false));
+                    self.chains.lead(row, ticket, location, shard.now);
                 }
                 State::Granted { grant: ticket, location, fetched }
             }
@@ -699,14 +660,14 @@ impl Transaction {
                 if offered.is_none() {
                     shard.hurry();
                 }
-                let place = place(predecessor, offered.and_then(|row| offer(Some(row))), true);
-                self.chains.join(Place { took_forecast: is_forecast, ..place });
+                let link = Link { predecessor, took_forecast: is_forecast, offered };
+                self.chains.follow(row, ticket, location, link, shard.now);
                 shard.metrics.followed_rows += u64::from(predecessor.is_some());
                 State::Granted { grant: ticket, location, fetched: Some(found) }
             }
             Outcome::GrantedInDemand | Outcome::HandedOver(_) => {
                 shard.hurry();
-                self.in_demand.push((acquisition.items[index].row.clone(), location));
+                self.handover.note_demand(row.clone(), location);
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
@@ -733,7 +694,7 @@ impl Transaction {
         acquisition.outstanding -= 1;
         let is_last = acquisition.outstanding == 0;
         if will_wait_for_predecessor {
-            self.watch_predecessors(shard);
+            self.chains.watch_predecessors(shard, self.id.number);
         }
         if is_last {
             let Work::Acquiring(acquisition) = std::mem::take(&mut self.work) else {
@@ -765,8 +726,7 @@ impl Transaction {
                 it.is_insert_after(Timestamp::ZERO) || matches!(it.want.premise, Premise::Any)
             };
             // Its next run would make locks of its reservations, and wait for those who share the rows and wait for it.
-            let shares_rows =
-                self.handover.is_under_way() || self.held.values().any(Held::is_deferred);
+            let shares_rows = self.handover.is_under_way() || self.held.has_deferred();
             if acquisition.stop.is_none()
                 && !(self.held.is_empty() && acquisition.items.iter().all(is_insert))
                 && (premise.has_place
@@ -791,7 +751,7 @@ impl Transaction {
         }
 
         self.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
-        (acquisition.first, acquisition.waiting_since) = (self.take_tickets(count), None);
+        (acquisition.first, acquisition.waiting_since) = (self.tickets.take(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
             (None, _) => {
                 let end = count.min(done + acquisition.wave_size);
@@ -832,8 +792,8 @@ impl Transaction {
 
     /// A claim is brief, so it can't be held while its transaction runs again. A lock beside it passes the queue.
     fn keep_place(&mut self, shard: &mut Services, mut claimed: Acquisition) {
-        self.early = None;
-        self.withdraw_offers(shard, |_| true);
+        self.early_stamp.give_up();
+        self.chains.withdraw_all(shard, &mut self.tickets);
         let rows = claimed.items.iter().take_while(|item| item.gap.is_none());
         let lock = |it: &Item| Item::new(it.row.clone(), it.want.mode, Premise::Any, false);
         let locks: Vec<_> = rows.map(lock).collect();
@@ -890,7 +850,7 @@ impl Transaction {
 
     /// Gives back all that the request took, and then replies.
     fn abandon_locks(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
-        acquisition.first = self.take_tickets(acquisition.items.len());
+        acquisition.first = self.tickets.take(acquisition.items.len());
         acquisition.done = 0;
         self.give_back(shard, &mut acquisition, 0);
         if acquisition.outstanding > 0 {
@@ -901,7 +861,7 @@ impl Transaction {
         let reply = match acquisition.stop.take().expect("it was told to stop") {
             Ok(Reply::Refused) if acquisition.items.iter().any(|item| item.is_turned_away) => {
                 let awaited = acquisition.awaited();
-                self.keep_marks_after(awaited.iter().map(|it| it.since));
+                self.snapshots.keep_marks_after(awaited.iter().map(|it| it.since));
                 Ok(Reply::TurnedAway(awaited))
             }
             reply => reply,
@@ -925,7 +885,7 @@ impl Transaction {
         }
         let Acquisition { purpose, items, predecessor, .. } = acquisition;
         if let Some(predecessor) = predecessor {
-            self.succeed(shard, predecessor);
+            self.handover.succeed(shard, self.id.number, predecessor);
         }
         if let Purpose::Commit(commit) = purpose {
             return self.handle_claimed(shard, commit, items);
@@ -934,10 +894,8 @@ impl Transaction {
         let keep = |item: Item| match item.state {
             State::Granted { location, fetched, .. } => {
                 if !matches!(item.want.premise, Premise::Peek) {
-                    self.handover.has_reserved |=
-                        matches!(item.want.premise, Premise::Allows { .. });
-                    let held = self.held.entry(item.row).or_insert(Held::at(location));
-                    held.add(item.want.mode, item.want.premise, location);
+                    self.handover.note_grant(&item.want.premise);
+                    self.held.add(item.row, item.want.mode, item.want.premise, location);
                 }
                 fetched
             }

@@ -26,6 +26,7 @@ use crate::transactions::held::Held;
 use crate::transactions::leafwise::{least_per_leaf, neighbours};
 use crate::transactions::parting::Parting;
 use crate::transactions::read::error_of;
+use crate::transactions::two_phase::Phase;
 use crate::transactions::waiving::{note_blind_grants, rely_on_waivers};
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 use crate::transport::message::Message;
@@ -154,13 +155,13 @@ impl Committing {
 
 impl Transaction {
     pub fn start_commit(&mut self, shard: &mut Services, mut commit: Commit) {
-        self.two_phase = commit.two_phase.take();
+        self.phase = Phase::take_from(&mut commit);
         let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
         // Full stores take that too: a backup needs one more, to cover the last commits.
         let is_backup_note = commit.is_history && commit.writes.len() == 1;
         let of_record = commit.writes.iter().take_while(|it| it.row.tree == TreeId::PREPARED);
         let beside_record = &commit.writes[of_record.count()..];
-        if bytes > MAX_RECORD_BYTES && !commit.is_history && self.redeemed().is_none() {
+        if bytes > MAX_RECORD_BYTES && !commit.is_history && self.phase.redeemed().is_none() {
             self.turn_down(shard, &commit);
             return self.reply(shard, Err(EngineError::TooLarge));
         }
@@ -168,7 +169,7 @@ impl Transaction {
             || self.frees_space(&commit)
             || is_backup_note
             // Its locks may be what keeps a table from being dropped.
-            || (self.redeemed().is_some() && !crate::wal::is_bulk(beside_record));
+            || (self.phase.redeemed().is_some() && !crate::wal::is_bulk(beside_record));
         let has_space = match shard.log.stores_are_full {
             _ if may_spend_reserve => Some(true),
             true => Some(false),
@@ -181,7 +182,7 @@ impl Transaction {
                 return self.reply(shard, Err(EngineError::DiskFull));
             }
             None => {
-                commit.two_phase = self.two_phase.take();
+                self.phase.put_back(&mut commit);
                 return self.work = Work::Parked(Request::Commit(commit));
             }
         }
@@ -190,12 +191,16 @@ impl Transaction {
         commit.may_pass_on &= self.chains.is_in_demand()
             && !commit.writes.is_empty()
             && commit.reads.is_none()
-            && self.closed.is_empty()
+            && !self.tables.has_closed_any()
             && !crate::wal::is_bulk(&commit.writes);
-        self.offer_writes(shard, &commit);
-        self.hand_over(shard, &commit);
+        self.chains.offer_writes(shard, &mut self.tickets, &commit);
+        // A tentative commit may go back to being an open transaction, which must have its rows to itself.
+        let is_final =
+            !commit.is_tentative && !self.tables.has_closed_any() && !self.phase.pledges();
+        let is_chained = commit.may_pass_on || self.chains.is_following();
+        self.handover.begin(shard, self.id, &self.held, &commit, is_final && !is_chained);
         self.abridge(&mut commit);
-        if !self.in_demand.is_empty() {
+        if self.handover.is_in_demand() {
             shard.hurry();
         }
         // A validation may wait for other transactions, and so may a follower.
@@ -212,12 +217,12 @@ impl Transaction {
         let shares_log = !self.held.is_empty() && self.may_share_log(shard, &commit.writes);
         if has_claims
             && !shares_log
-            && self.two_phase.is_none()
+            && !self.phase.is_due()
             && is_brief
             && !commit.may_pass_on
             && (!commit.writes.iter().any(claims_deletion) || planted!(early_deletion))
         {
-            self.want_early(shard);
+            self.early_stamp.ask(shard, &mut self.tickets);
         }
         self.acquire(shard, Purpose::Commit(commit), items, WaitPolicy::Wait);
     }
@@ -254,16 +259,16 @@ impl Transaction {
             write.row.tree == TreeId::GARBAGE
                 && matches!(&write.change, Change::Put(keeper) if keeper.is_empty())
         };
-        !self.closed.is_empty()
+        self.tables.has_closed_any()
             && commit.writes.iter().any(drops)
             && commit.writes.iter().all(|write| write.row.tree < TreeId::FIRST_UNRESERVED)
     }
 
     /// For a commit that has failed, and holds none of its claims.
     pub fn turn_down(&mut self, shard: &mut Services, commit: &Commit) {
-        self.early = None;
+        self.early_stamp.give_up();
         match commit.is_tentative {
-            true => self.withdraw_offers(shard, |_| true),
+            true => self.chains.withdraw_all(shard, &mut self.tickets),
             false => self.conclude(shard),
         }
     }
@@ -276,15 +281,16 @@ impl Transaction {
         while let Some(write) = rest.first().filter(|it| it.row.tree != TreeId::EVENTS) {
             let item = if matches!(write.claim, Premise::Held) { None } else { items.next() };
             let granted = item.and_then(Item::grant).map(|(_, location)| location);
-            let location = granted.or_else(|| Some(self.held.get(&write.row)?.location));
+            let location = granted.or_else(|| self.held.location_of(&write.row));
             let location = location.expect("every write is locked or claimed");
             let rows = item.and_then(|item| item.gap.as_ref()).map_or(1, |gap| gap.len());
             places.push(Place { location, rows });
             rest = &rest[rows..];
         }
         assert!(rest.iter().all(|it| it.row.tree == TreeId::EVENTS), "events come last");
-        let shares_log =
-            self.early.is_none() && reads.is_none() && self.may_share_log(shard, &writes);
+        let shares_log = !self.early_stamp.is_asked_for()
+            && reads.is_none()
+            && self.may_share_log(shard, &writes);
         let committing = Committing {
             stage: Stage::Following,
             sequencer: shard.me,
@@ -334,7 +340,7 @@ impl Transaction {
             }
             _ => return,
         };
-        let (id, first) = (self.id, self.take_tickets(count));
+        let (id, first) = (self.id, self.tickets.take(count));
         let committing = self.committing();
         assert_eq!(committing.stage, Stage::Stamping);
         (committing.stage, committing.timestamp) = (Stage::Validating, timestamp);
@@ -405,7 +411,7 @@ impl Transaction {
         assert!(committing.stage < Stage::Forwarded, "a logged transaction may commit");
         let mut rest = &committing.writes[..];
         for &Place { location, rows } in &committing.places {
-            self.held.insert(rest[0].row.clone(), Held::at(location));
+            self.held.add_claim(rest[0].row.clone(), location);
             rest = &rest[rows..];
         }
         committing.release_required(shard, self.id, &mut self.parting);
@@ -421,12 +427,7 @@ impl Transaction {
         shard.log.add(committing.timestamp, id, &committing.writes, committing.owners());
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
-        let passes_on = !self.pledges();
-        for (RowKey { tree, key }, location) in self.in_demand.drain(..).filter(|_| passes_on) {
-            let stamped = Action::Stamped { key };
-            shard.cache.submit(self.id, Ticket::NONE, tree, Some(location), stamped);
-        }
-        self.release_successors(shard);
+        self.handover.finish(shard, id, !self.phase.pledges());
         shard.append_if_full();
     }
 
@@ -434,8 +435,8 @@ impl Transaction {
         shard.metrics.commits += 1;
         shard.metrics.logging += shard.now - self.committing().since;
         if !self.committing().is_from_before(shard.standing.view.era) {
-            self.move_closures(shard);
-            return match self.closed.is_empty()
+            self.phase.move_closures(shard, self.id.number, &mut self.tables);
+            return match !self.tables.has_closed_any()
                 || planted!(sql_rows_go_before_definitions)
                 || planted!(schema_version_stays)
             {
@@ -449,14 +450,14 @@ impl Transaction {
     }
 
     pub fn install(&mut self, shard: &mut Services) {
-        if self.two_phase.is_some() {
+        if self.phase.is_due() {
             return self.move_pledges(shard);
         } else if self.committing().writes.iter().any(super::spilling::writes_intent) {
             return self.install_intents(shard);
         }
         let count = self.committing().places.len();
-        let is_awaited = self.cost.contended_locks > 0 || !self.closed.is_empty();
-        let (id, first) = (self.id, self.take_tickets(count));
+        let is_awaited = self.cost.contended_locks > 0 || self.tables.has_closed_any();
+        let (id, first) = (self.id, self.tickets.take(count));
         let Work::Committing(committing) = &mut self.work else { unreachable!() };
         // An install releases all of the transaction's locks on its key. Nothing else may, or the
         // row could be seen unlocked and unchanged.
@@ -475,7 +476,7 @@ impl Transaction {
             (Stage::Installing, first, count);
         let timestamp = committing.timestamp;
         let may_keep =
-            shard.traffic.is_thin_and_busy() && self.closed.is_empty() && unseen.is_empty();
+            shard.traffic.is_thin_and_busy() && !self.tables.has_closed_any() && unseen.is_empty();
         let written = committing.writes.len();
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
         let may_gather = count >= shard.config.least_rows_per_gap && unseen.is_empty();
@@ -502,7 +503,7 @@ impl Transaction {
             let Write { row, change, claim } = writes.next().expect("it has a place");
             let ticket = ticket_at(first, index);
             let may_linger = !(is_awaited && matches!(claim, Premise::Held)
-                || self.awaited_at.contains(&location.node));
+                || self.held.is_awaited_at(location.node));
             // Commits in a chain share the keys of index entries.
             let is_sole_writer = || {
                 !matches!(claim, Premise::Any | Premise::Entry | Premise::Mark)
@@ -543,7 +544,7 @@ impl Transaction {
         committing.release_required(shard, id, &mut self.parting);
         self.release_rows(shard);
         // Until an install arrives its lock stands, and any reader of the row waits for it.
-        if self.closed.is_empty() {
+        if !self.tables.has_closed_any() {
             self.reply(shard, Ok(Reply::Committed));
         }
         if count == 0 {
@@ -554,11 +555,9 @@ impl Transaction {
     /// An install that no one waits for rides on a later frame. So a waiter that comes before the commit is
     /// durable loses nothing by that, and one that comes after loses a round trip at most.
     pub fn handle_awaited(&mut self, shard: &mut Services, owner: Incarnation) {
-        if self.awaited_at.contains(&owner) {
-            return;
-        }
-        self.awaited_at.push(owner);
-        if matches!(&self.work, Work::Committing(it) if it.stage == Stage::Installing) {
+        if self.held.note_awaited_at(owner)
+            && matches!(&self.work, Work::Committing(it) if it.stage == Stage::Installing)
+        {
             mark!(lingering_install_is_awaited);
             shard.fresh_rows.send_if(&mut shard.cache, |it| it.writer == self.id);
             shard.send(owner, Message::Prompt);
@@ -566,28 +565,28 @@ impl Transaction {
     }
 
     fn handle_installed(&mut self, shard: &mut Services) {
-        if self.closed.is_empty() {
+        if !self.tables.has_closed_any() {
             self.work = Work::Idle;
             return;
         }
         let committing = self.committing();
         committing.stage = Stage::Reopening;
         committing.awaited = shard.standing.view.shards().collect();
-        self.reopen_table_locks(shard, true);
+        self.tables.reopen_all(shard, self.id.number, true);
     }
 
     /// For a commit of an earlier era. The replay will install it, if it isn't installed yet.
     pub fn hand_commit_to_replay(&mut self, shard: &mut Services, mut committing: Committing) {
         if committing.stage >= Stage::Logging {
             self.held.clear();
-            self.entered.clear();
+            self.tables.forget_entered();
         }
         if committing.stage > Stage::Logging {
             self.release_rows(shard);
-            if committing.stage == Stage::Installing && self.closed.is_empty() {
+            if committing.stage == Stage::Installing && !self.tables.has_closed_any() {
                 return self.reply(shard, Ok(Reply::Committed));
             }
-            self.closed.clear();
+            self.tables.forget_closed();
             committing.stage = Stage::Recovering;
         }
         self.work = Work::Committing(committing);
@@ -598,7 +597,7 @@ impl Transaction {
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
         let Work::Committing(committing) = &mut self.work else {
             if !planted!(early_after_probe) {
-                self.raise_floor(None);
+                self.early_stamp.raise_floor(None);
             }
             return shard.cache.clear(probe);
         };
@@ -630,7 +629,7 @@ impl Transaction {
             Work::Committing(committing) => !committing.may_wait_for_others(),
             // It waits for its log or its lease.
             Work::Parked(tidepool_protocol::Request::Commit(_)) => {
-                self.handover.predecessor.is_none()
+                self.handover.predecessor().is_none()
             }
             _ => false,
         }

@@ -5,7 +5,8 @@ use tidepool_protocol::{Reply, Request, Span};
 
 use crate::services::Services;
 use crate::transactions::read::error_of;
-use crate::transactions::{Transaction, Work, index_of, ticket_at};
+use crate::transactions::tickets::Tickets;
+use crate::transactions::{Ending, index_of, ticket_at};
 
 pub struct Cutting {
     first: Ticket,
@@ -15,36 +16,24 @@ pub struct Cutting {
 }
 
 impl Cutting {
+    /// For one span or more.
+    pub fn start(shard: &mut Services, tickets: &mut Tickets, spans: Vec<Span>) -> Cutting {
+        let (outstanding, first) = (spans.len(), tickets.take(spans.len()));
+        for (index, span) in spans.iter().enumerate() {
+            shard.cache.cut(tickets.owner, ticket_at(first, index), span);
+        }
+        Cutting { first, spans, pieces: vec![Vec::new(); outstanding], outstanding }
+    }
+
+    pub fn handle(&mut self, ticket: Ticket, outcome: Outcome) -> Ending {
+        let index = index_of(self.first, ticket)?;
+        let Outcome::Cut(pieces) = outcome else { return Some(Err(error_of(&outcome))) };
+        self.pieces[index] = pieces;
+        self.outstanding -= 1;
+        (self.outstanding == 0).then(|| Ok(Reply::Cut(std::mem::take(&mut self.pieces))))
+    }
+
     pub fn into_request(self) -> Request {
         Request::Cut(self.spans)
-    }
-}
-
-impl Transaction {
-    pub fn start_cut(&mut self, shard: &mut Services, spans: Vec<Span>) {
-        let (outstanding, first) = (spans.len(), self.take_tickets(spans.len()));
-        if outstanding == 0 {
-            return self.reply(shard, Ok(Reply::Cut(Vec::new())));
-        }
-        for (index, span) in spans.iter().enumerate() {
-            shard.cache.cut(self.id, ticket_at(first, index), span);
-        }
-        let pieces = vec![Vec::new(); outstanding];
-        self.work = Work::Cutting(Cutting { first, spans, pieces, outstanding });
-    }
-
-    pub fn handle_cut(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
-        let Work::Cutting(cutting) = &mut self.work else { unreachable!() };
-        match (index_of(cutting.first, ticket), outcome) {
-            (None, _) => return,
-            (Some(index), Outcome::Cut(pieces)) => cutting.pieces[index] = pieces,
-            (_, other) => return self.interrupt(shard, error_of(&other)),
-        }
-        cutting.outstanding -= 1;
-        if cutting.outstanding == 0 {
-            let pieces = std::mem::take(&mut cutting.pieces);
-            self.work = Work::Idle;
-            self.reply(shard, Ok(Reply::Cut(pieces)));
-        }
     }
 }

@@ -21,65 +21,96 @@ use tidepool_protocol::{Dispensed, Reply, SequenceCall};
 
 use crate::services::Services;
 use crate::transactions::drawn_keys::DrawnValue;
+use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Call, Drawn, Item, Message};
 
 /// A draw that was sent beside the locks which it should follow.
-pub struct EarlyDraw {
+#[derive(Default)]
+pub struct EarlyDraw(Option<Asked>);
+
+struct Asked {
     call: Call,
     /// The highest of the grants' floors so far.
     floor: Timestamp,
     answer: Option<(Dispensed, Drawn)>,
 }
 
-impl Transaction {
-    pub fn draw_early(&mut self, shard: &mut Services, sequence: TreeId) {
-        let is_plain = !self.chains.is_in_demand() && !self.chains.is_following();
-        if is_plain && Shortcut::EarlyDraws.is_on() && shard.drawing_credit.allows_another() {
-            let call = self.next_call(sequence, SequenceCall::Draw(1));
+impl EarlyDraw {
+    pub fn ask(&mut self, shard: &mut Services, tickets: &mut Tickets, sequence: TreeId) {
+        if Shortcut::EarlyDraws.is_on() && shard.drawing_credit.allows_another() {
+            let call = next_call(tickets, sequence, SequenceCall::Draw(1));
             let coordinator = shard.standing.coordinator().expect("an open node has one");
             shard.send(coordinator, Message::Sequence(call.clone()));
-            self.early_draw = Some(EarlyDraw { call, floor: Timestamp::ZERO, answer: None });
+            self.0 = Some(Asked { call, floor: Timestamp::ZERO, answer: None });
         }
-        self.reply(shard, Ok(Reply::Noted));
     }
 
     /// Takes in the floor of a lock's answer. With none, no early draw will do.
-    pub fn raise_floor_of_draw(&mut self, shard: &mut Services, floor: Option<Timestamp>) {
-        match (&mut self.early_draw, floor) {
+    pub fn raise_floor(&mut self, shard: &mut Services, floor: Option<Timestamp>) {
+        match (&mut self.0, floor) {
             (Some(early), Some(floor)) => early.floor = early.floor.max(floor),
             _ if planted!(sql_early_draw_always_kept) => {}
-            _ => self.waste_early_draw(shard),
+            _ => self.waste(shard),
         }
     }
 
     /// If the value has yet to come, it is given back then.
-    pub fn waste_early_draw(&mut self, shard: &mut Services) {
-        let Some(early) = self.early_draw.take() else { return };
+    pub fn waste(&mut self, shard: &mut Services) {
+        let Some(early) = self.0.take() else { return };
         shard.drawing_credit.note_waste();
         if let Some((dispensed, drawn)) = early.answer {
             give_back(shard, drawn.sequence, dispensed);
         }
     }
 
+    /// For a new epoch, whose coordinator knows nothing of it.
+    pub fn forget(&mut self) {
+        self.0 = None;
+    }
+
+    fn standing_for(&self, sequence: TreeId, call: &SequenceCall) -> Option<&Call> {
+        let is_single = matches!(call, SequenceCall::Draw(1) | SequenceCall::DrawLast(1));
+        self.0.as_ref().map(|it| &it.call).filter(|it| it.sequence == sequence && is_single)
+    }
+
+    /// Says whether it was waiting for this one.
+    fn note_answer(&mut self, ticket: Ticket, dispensed: Dispensed, drawn: Option<Drawn>) -> bool {
+        let asked = self.0.as_mut().filter(|it| it.call.ticket == ticket);
+        asked.map(|it| it.answer = Some((dispensed, drawn.expect("it was a draw")))).is_some()
+    }
+
+    /// Once the value has come: that, or else the sequence from which to draw again.
+    fn settle(&mut self, shard: &mut Services) -> Option<Result<Dispensed, TreeId>> {
+        let &Asked { floor, answer, .. } = self.0.as_ref()?;
+        let (dispensed, drawn) = answer?;
+        if drawn.at > floor || planted!(sql_early_draw_always_kept) && dispensed.values.count > 0 {
+            self.0 = None;
+            shard.metrics.early_draws += 1;
+            Some(Ok(dispensed))
+        } else {
+            self.waste(shard);
+            Some(Err(drawn.sequence))
+        }
+    }
+}
+
+impl Transaction {
     pub fn call_dispenser(&mut self, shard: &mut Services, sequence: TreeId, call: SequenceCall) {
-        if let Some(early) = &self.early_draw
-            && early.call.sequence == sequence
-            && matches!(call, SequenceCall::Draw(1) | SequenceCall::DrawLast(1))
-        {
-            self.work = Work::Drawing(early.call.clone());
+        if let Some(early) = self.early_draw.standing_for(sequence, &call) {
+            self.work = Work::Drawing(early.clone());
             return self.use_early_draw(shard);
         }
-        self.waste_early_draw(shard);
+        self.early_draw.waste(shard);
         let call = match call {
             // With no one likely to follow, the promise would be all risk.
             SequenceCall::DrawLast(most) if !self.chains.is_in_demand() => SequenceCall::Draw(most),
             other => other,
         };
         // Followers may draw as soon as it is served, even if the answer is never heard.
-        self.chains.has_promised = matches!(call, SequenceCall::DrawLast(_));
+        self.chains.set_promised(matches!(call, SequenceCall::DrawLast(_)));
         let is_sequenced = self.chains.is_following() && !planted!(sql_follower_draws_first)
-            || self.chains.has_promised;
+            || self.chains.has_promised();
         let coordinator = shard.standing.coordinator().expect("an open node has one");
         if !is_sequenced
             && matches!(call, SequenceCall::Draw(1))
@@ -87,10 +118,10 @@ impl Transaction {
         {
             return;
         }
-        let call = self.next_call(sequence, call);
+        let call = next_call(&mut self.tickets, sequence, call);
         self.work = Work::Drawing(call.clone());
         let message = match is_sequenced {
-            true => Message::Submission(self.submission(Item::Draw(call))),
+            true => Message::Submission(self.chains.submission(self.id.number, Item::Draw(call))),
             false => Message::Sequence(call),
         };
         shard.send(coordinator, message);
@@ -104,35 +135,26 @@ impl Transaction {
         dispensed: Dispensed,
         drawn: Option<Drawn>,
     ) -> bool {
-        match (&mut self.early_draw, &self.work) {
-            (Some(early), work) if early.call.ticket == ticket => {
-                early.answer = Some((dispensed, drawn.expect("it was a draw")));
-                if matches!(work, Work::Drawing(_)) {
-                    self.use_early_draw(shard);
+        let is_early = self.early_draw.note_answer(ticket, dispensed, drawn);
+        match &self.work {
+            Work::Drawing(_) if is_early => self.use_early_draw(shard),
+            Work::Drawing(call) if call.ticket == ticket => {
+                if dispensed.values.count == 0 {
+                    self.chains.set_promised(false);
                 }
-            }
-            (_, Work::Drawing(call)) if call.ticket == ticket => {
-                self.chains.has_promised &= dispensed.values.count > 0;
                 self.finish_drawing(shard, dispensed);
             }
-            _ => return false,
+            _ => return is_early,
         }
         true
     }
 
     /// For a transaction that has its locks and wants its value.
     fn use_early_draw(&mut self, shard: &mut Services) {
-        let Some(EarlyDraw { floor, answer: Some((dispensed, drawn)), .. }) = self.early_draw
-        else {
-            return;
-        };
-        if drawn.at > floor || planted!(sql_early_draw_always_kept) && dispensed.values.count > 0 {
-            self.early_draw = None;
-            shard.metrics.early_draws += 1;
-            self.finish_drawing(shard, dispensed);
-        } else {
-            self.waste_early_draw(shard);
-            self.call_dispenser(shard, drawn.sequence, SequenceCall::Draw(1));
+        match self.early_draw.settle(shard) {
+            Some(Ok(dispensed)) => self.finish_drawing(shard, dispensed),
+            Some(Err(sequence)) => self.call_dispenser(shard, sequence, SequenceCall::Draw(1)),
+            None => {}
         }
     }
 
@@ -141,10 +163,10 @@ impl Transaction {
         self.drawn = DrawnValue::of(call.sequence, dispensed, shard.now);
         self.reply(shard, Ok(Reply::Dispensed(dispensed)));
     }
+}
 
-    fn next_call(&mut self, sequence: TreeId, call: SequenceCall) -> Call {
-        Call { transaction: self.id.number, ticket: self.take_tickets(1), sequence, call }
-    }
+fn next_call(tickets: &mut Tickets, sequence: TreeId, call: SequenceCall) -> Call {
+    Call { transaction: tickets.owner.number, ticket: tickets.take(1), sequence, call }
 }
 
 /// For values that no one has seen.

@@ -157,12 +157,12 @@ impl Transaction {
         let &Habit { tree, last_value, streak, was_alone, .. } = habit;
         let pays = Shortcut::DrawnKeys.is_on() && (was_alone || shard.traffic.is_thin_and_busy());
         // One that spills has locks among its intents, which only its own requests name.
-        if streak < LEAST_STREAK || !pays || self.writer.is_some() {
+        if streak < LEAST_STREAK || !pays || self.role.writer().is_some() {
             return None;
         }
         let (_, location) = shard.cache.locate(tree, &Key::of_integer(last_value))?;
         shard.cache.note_use(self.id, tree);
-        let (transaction, ticket) = (self.id, self.take_tickets(1));
+        let (transaction, ticket) = (self.id, self.tickets.take(1));
         let call = KeyCall { transaction, ticket, sequence, tree, last_value, location };
         let epoch = shard.standing.view.epoch;
         self.work = Work::DrawingKey(DrawingKey { call, epoch, dispensed: None, lock: None });

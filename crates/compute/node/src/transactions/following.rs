@@ -9,40 +9,73 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Moment, Row, TransactionId, planted};
 use tidepool_cache::{Action, Draft, Location, OfferId, Ticket, Verdict};
-use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, RowKey};
+use tidepool_protocol::{Commit, EngineError, Premise, Request, RowKey};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
+use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Item, Message, Predecessors, Submission};
 
 /// No offer stands longer than this, and twice the patience, whatever keeps it from being made good.
 const OFFER_LIFE: Duration = Duration::from_millis(200);
 
-pub struct Place {
-    pub row: RowKey,
-    pub grant: Ticket,
-    pub location: Location,
+struct Place {
+    row: RowKey,
+    grant: Ticket,
+    location: Location,
     /// Until the owner says that it is durable.
-    pub predecessor: Option<OfferId>,
+    predecessor: Option<OfferId>,
     /// The predecessor had yet to begin its commit, and so may be on its way to more rows.
-    pub took_forecast: bool,
-    pub offer: Option<Offer>,
+    took_forecast: bool,
+    offer: Option<Offer>,
     /// Whether other writers have been waiting for the row.
-    pub is_in_demand: bool,
+    is_in_demand: bool,
     /// The predecessor's offer has failed, and the owner has taken the lock back.
-    pub is_lost: bool,
+    is_lost: bool,
     /// The owner has said so. A new era gives up on every predecessor, also on those that were logged.
-    pub is_refuted: bool,
+    is_refuted: bool,
     /// The sequencer has been asked to say when the predecessor is durable.
-    pub is_watched: bool,
+    is_watched: bool,
 }
 
-pub struct Offer {
-    pub version: Ticket,
+struct Offer {
+    version: Ticket,
     /// Not worked out for a row that is not in demand. The owner compares it with the install.
-    pub row: Option<Row>,
-    pub since: Moment,
+    row: Option<Row>,
+    since: Moment,
+}
+
+impl Place {
+    fn new(row: &RowKey, grant: Ticket, location: Location) -> Place {
+        Place {
+            row: row.clone(),
+            grant,
+            location,
+            predecessor: None,
+            took_forecast: false,
+            offer: None,
+            is_in_demand: false,
+            is_lost: false,
+            is_refuted: false,
+            is_watched: false,
+        }
+    }
+
+    fn note_verdict(&mut self, verdict: &Verdict) {
+        match verdict.is_durable {
+            true => self.predecessor = None,
+            false => (self.is_lost, self.is_refuted) = (true, true),
+        }
+    }
+}
+
+/// How a lock stands in its row's chain when it is granted.
+pub struct Link {
+    pub predecessor: Option<OfferId>,
+    pub took_forecast: bool,
+    /// What its own forecast makes of the row.
+    pub offered: Option<Row>,
 }
 
 #[derive(Default)]
@@ -50,8 +83,7 @@ pub struct Chains {
     places: Vec<Place>,
     /// Those that have overtaken their grants, as they can when a page moves.
     early_verdicts: Vec<Verdict>,
-    /// It has sent a [`tidepool_protocol::SequenceCall::DrawLast`] that may have been served.
-    pub has_promised: bool,
+    has_promised: bool,
 }
 
 impl Chains {
@@ -107,12 +139,10 @@ impl Chains {
         self.places.iter().any(|place| place.is_in_demand)
     }
 
-    pub fn join(&mut self, mut place: Place) {
+    fn join(&mut self, mut place: Place) {
         let is_about_it = |verdict: &&Verdict| Some(verdict.offer) == place.predecessor;
-        match self.early_verdicts.iter().find(is_about_it) {
-            Some(verdict) if verdict.is_durable => place.predecessor = None,
-            Some(_) => (place.is_lost, place.is_refuted) = (true, true),
-            None => {}
+        if let Some(verdict) = self.early_verdicts.iter().find(is_about_it) {
+            place.note_verdict(verdict);
         }
         // A second lock on the same row changes nothing.
         if self.places.iter().all(|held| held.row != place.row) {
@@ -139,14 +169,139 @@ impl Chains {
     fn oldest_offer(&self) -> Option<Moment> {
         self.places.iter().filter_map(|place| Some(place.offer.as_ref()?.since)).min()
     }
+
+    /// Whether it follows anyone, or anyone is likely to follow it.
+    pub fn is_involved(&self) -> bool {
+        self.is_in_demand() || self.is_following()
+    }
+
+    /// Whether it has sent a [`tidepool_protocol::SequenceCall::DrawLast`] that may have been served.
+    pub fn has_promised(&self) -> bool {
+        self.has_promised
+    }
+
+    pub fn set_promised(&mut self, has_promised: bool) {
+        self.has_promised = has_promised;
+    }
+
+    /// For a lock with a forecast that has found its row free.
+    pub fn lead(&mut self, row: &RowKey, grant: Ticket, location: Location, now: Moment) {
+        let offer = Some(Offer { version: grant, row: None, since: now });
+        self.join(Place { offer, ..Place::new(row, grant, location) });
+    }
+
+    /// For a lock that has joined its row's chain.
+    pub fn follow(
+        &mut self,
+        row: &RowKey,
+        grant: Ticket,
+        location: Location,
+        link: Link,
+        now: Moment,
+    ) {
+        let Link { predecessor, took_forecast, offered } = link;
+        let offer = offered.map(|row| Offer { version: grant, row: Some(row), since: now });
+        let place = Place::new(row, grant, location);
+        self.join(Place { predecessor, took_forecast, offer, is_in_demand: true, ..place });
+    }
+
+    /// Says whether it is about a predecessor that is known. Any other is kept for its grant.
+    fn note_verdict(&mut self, verdict: Verdict) -> bool {
+        match self.places.iter_mut().find(|it| it.predecessor == Some(verdict.offer)) {
+            Some(place) => place.note_verdict(&verdict),
+            None => {
+                self.early_verdicts.push(verdict);
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn submission(&self, transaction: u64, item: Item) -> Submission {
+        let predecessors = self.places.iter().filter_map(|it| it.predecessor).collect();
+        Submission { transaction, predecessors, item }
+    }
+
+    /// The sequencer is the first to know that they are durable, by two hops.
+    pub fn watch_predecessors(&mut self, shard: &mut Services, transaction: u64) {
+        let Some(sequencer) = shard.standing.coordinator().filter(|_| shard.standing.is_open())
+        else {
+            return;
+        };
+        let watch = |place: &mut Place| {
+            place.predecessor.filter(|_| !std::mem::replace(&mut place.is_watched, true))
+        };
+        let predecessors: Predecessors = self.places.iter_mut().filter_map(watch).collect();
+        if !predecessors.is_empty() {
+            let watch = Submission { transaction, predecessors, item: Item::Watch };
+            shard.send(sequencer, Message::Submission(watch));
+        }
+    }
+
+    pub fn withdraw_all(&mut self, shard: &mut Services, tickets: &mut Tickets) {
+        self.withdraw(shard, tickets, |_| true);
+    }
+
+    pub fn withdraw(
+        &mut self,
+        shard: &mut Services,
+        tickets: &mut Tickets,
+        is_withdrawn: impl Fn(&RowKey) -> bool,
+    ) {
+        for index in 0..self.places.len() {
+            let place = &mut self.places[index];
+            if is_withdrawn(&place.row) && place.offer.take().is_some() {
+                let version = tickets.take(1);
+                self.send_offer(shard, tickets.owner, index, version, Draft::Withdrawn);
+            }
+        }
+    }
+
+    /// Tells the owners of its hot rows what a commit will write, and so passes those on.
+    pub fn offer_writes(&mut self, shard: &mut Services, tickets: &mut Tickets, commit: &Commit) {
+        for index in 0..self.places.len() {
+            let place = &self.places[index];
+            if !place.is_in_demand {
+                continue;
+            }
+            let write = commit.writes.iter().find(|write| write.row == place.row);
+            let written = write.and_then(|write| match (&write.change, &write.claim) {
+                (Change::Put(row), Premise::Held) if commit.may_pass_on => Some(row),
+                _ => None,
+            });
+            match (written, &place.offer) {
+                (Some(row), Some(offer)) if offer.row.as_ref() == Some(row) => {
+                    self.send_offer(shard, tickets.owner, index, offer.version, Draft::AsForecast);
+                }
+                (Some(row), _) => {
+                    let version = tickets.take(1);
+                    let offer = Offer { version, row: Some(row.clone()), since: shard.now };
+                    self.places[index].offer = Some(offer);
+                    self.send_offer(shard, tickets.owner, index, version, Draft::Row(row.clone()));
+                }
+                (None, _) => {
+                    let row = place.row.clone();
+                    self.withdraw(shard, tickets, |offered| *offered == row);
+                }
+            }
+        }
+    }
+
+    fn send_offer(
+        &self,
+        shard: &mut Services,
+        id: TransactionId,
+        place: usize,
+        version: Ticket,
+        draft: Draft,
+    ) {
+        let Place { row, location, .. } = &self.places[place];
+        let offer = Action::Offer { key: row.key.clone(), version, draft };
+        shard.cache.submit(id, Ticket::NONE, row.tree, Some(*location), offer);
+    }
 }
 
 impl Transaction {
-    pub fn submission(&self, item: Item) -> Submission {
-        let predecessors = self.chains.places.iter().filter_map(|it| it.predecessor).collect();
-        Submission { transaction: self.id.number, predecessors, item }
-    }
-
     pub fn is_kept_waiting_out_of_order(&self, now: Moment, patience: Duration) -> bool {
         matches!(&self.work, Work::Acquiring(acquisition)
             if acquisition.waiting_since().is_some_and(|it| now - it > patience)
@@ -179,7 +334,7 @@ impl Transaction {
             Request::DrawEarly(_) | Request::DiscardDraw => true,
             Request::Commit(_) if !chains.is_doomed() => true,
             // Its followers may have drawn already, so it must not commit what it has offered.
-            _ if chains.has_promised => {
+            _ if chains.has_promised() => {
                 shard.metrics.cascades += 1;
                 self.fail(shard, EngineError::Cascade);
                 return None;
@@ -199,91 +354,16 @@ impl Transaction {
             return Some(request);
         }
         if matches!(request, Request::LeaveChains) {
-            self.withdraw_offers(shard, |_| true);
+            self.chains.withdraw_all(shard, &mut self.tickets);
         }
         self.work = Work::Following(request);
-        self.watch_predecessors(shard);
+        self.chains.watch_predecessors(shard, self.id.number);
         None
     }
 
-    /// The sequencer is the first to know that they are durable, by two hops.
-    pub fn watch_predecessors(&mut self, shard: &mut Services) {
-        let Some(sequencer) = shard.standing.coordinator().filter(|_| shard.standing.is_open())
-        else {
-            return;
-        };
-        let watch = |place: &mut Place| {
-            place.predecessor.filter(|_| !std::mem::replace(&mut place.is_watched, true))
-        };
-        let predecessors: Predecessors = self.chains.places.iter_mut().filter_map(watch).collect();
-        if !predecessors.is_empty() {
-            let watch = Submission { transaction: self.id.number, predecessors, item: Item::Watch };
-            shard.send(sequencer, Message::Submission(watch));
-        }
-    }
-
-    pub fn leave_chains(&mut self, shard: &mut Services) {
-        self.withdraw_offers(shard, |_| true);
-        self.reply(shard, Ok(Reply::Unlocked));
-    }
-
-    pub fn withdraw_offers(
-        &mut self,
-        shard: &mut Services,
-        is_withdrawn: impl Fn(&RowKey) -> bool,
-    ) {
-        for index in 0..self.chains.places.len() {
-            let place = &mut self.chains.places[index];
-            if is_withdrawn(&place.row) && place.offer.take().is_some() {
-                let version = self.take_tickets(1);
-                self.send_offer(shard, index, version, Draft::Withdrawn);
-            }
-        }
-    }
-
-    /// Tells the owners of its hot rows what a commit will write, and so passes those on.
-    pub fn offer_writes(&mut self, shard: &mut Services, commit: &Commit) {
-        for index in 0..self.chains.places.len() {
-            let place = &self.chains.places[index];
-            if !place.is_in_demand {
-                continue;
-            }
-            let write = commit.writes.iter().find(|write| write.row == place.row);
-            let written = write.and_then(|write| match (&write.change, &write.claim) {
-                (Change::Put(row), Premise::Held) if commit.may_pass_on => Some(row),
-                _ => None,
-            });
-            match (written, &place.offer) {
-                (Some(row), Some(offer)) if offer.row.as_ref() == Some(row) => {
-                    self.send_offer(shard, index, offer.version, Draft::AsForecast);
-                }
-                (Some(row), _) => {
-                    let version = self.take_tickets(1);
-                    let offer = Offer { version, row: Some(row.clone()), since: shard.now };
-                    self.chains.places[index].offer = Some(offer);
-                    self.send_offer(shard, index, version, Draft::Row(row.clone()));
-                }
-                (None, _) => {
-                    let row = place.row.clone();
-                    self.withdraw_offers(shard, |offered| *offered == row);
-                }
-            }
-        }
-    }
-
-    fn send_offer(&self, shard: &mut Services, place: usize, version: Ticket, draft: Draft) {
-        let Place { row, location, .. } = &self.chains.places[place];
-        let offer = Action::Offer { key: row.key.clone(), version, draft };
-        shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(*location), offer);
-    }
-
     pub fn handle_verdict(&mut self, shard: &mut Services, verdict: Verdict) {
-        let chains = &mut self.chains;
-        let place = chains.places.iter_mut().find(|it| it.predecessor == Some(verdict.offer));
-        let Some(place) = place else { return chains.early_verdicts.push(verdict) };
-        match verdict.is_durable {
-            true => place.predecessor = None,
-            false => (place.is_lost, place.is_refuted) = (true, true),
+        if !self.chains.note_verdict(verdict) {
+            return;
         }
         if let Some(sequencer) = self.sequencer(shard) {
             shard.send(sequencer, Message::PassedVerdict(verdict));
@@ -314,7 +394,7 @@ impl Transaction {
 
     /// Fails the running request, if there is one. The next is failed by [`Self::admit_in_chain`].
     fn cascade(&mut self, shard: &mut Services) {
-        self.withdraw_offers(shard, |_| true);
+        self.chains.withdraw_all(shard, &mut self.tickets);
         shard.metrics.cascades += u64::from(self.asked_at.is_some());
         match self.work {
             Work::Idle => self.reply(shard, Err(EngineError::Cascade)),

@@ -31,10 +31,9 @@ impl Transaction {
     pub fn may_share_log(&self, shard: &Services, writes: &[Write]) -> bool {
         shard.traffic.favours_sharing_a_log()
             && !shard.log.stores_are_full
-            && self.closed.is_empty()
-            && self.in_demand.is_empty()
-            && !self.chains.is_in_demand()
-            && !self.chains.is_following()
+            && !self.tables.has_closed_any()
+            && !self.handover.is_in_demand()
+            && !self.chains.is_involved()
             && (1..=MOST_SHARED_RECORD_BYTES).contains(&writes.iter().map(record_bytes).sum())
     }
 
@@ -53,8 +52,12 @@ impl Transaction {
         (committing.stage, committing.timestamp) = (Stage::Forwarded, least);
         committing.sequencer = sequencer;
         let writes = EncodedWrites::of(&committing.writes);
-        shard
-            .send(sequencer, Message::Submission(self.submission(Item::Record { writes, offers })));
+        shard.send(
+            sequencer,
+            Message::Submission(
+                self.chains.submission(self.id.number, Item::Record { writes, offers }),
+            ),
+        );
     }
 
     /// The shard that may be holding what the transaction has submitted.
@@ -88,7 +91,7 @@ impl Transaction {
         match &mut self.work {
             Work::Drawing(call) if Some(call.ticket) == draw => {
                 self.work = Work::Following(call.clone().into_request());
-                self.chains.has_promised = false;
+                self.chains.set_promised(false);
             }
             Work::Committing(committing)
                 if committing.stage == Stage::Forwarded && draw.is_none() =>

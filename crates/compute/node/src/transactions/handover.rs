@@ -30,13 +30,17 @@ use tidepool_protocol::{Commit, Premise, RowKey, Write};
 
 use crate::services::Services;
 use crate::transactions::acquire::Item;
+use crate::transactions::held::HeldRows;
+use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::Message;
 
 #[derive(Default)]
 pub struct Handover {
+    /// Its reservations that others are likely to be waiting for.
+    in_demand: Vec<(RowKey, Location)>,
     /// Whose row it has been handed, until that one is stamped.
-    pub predecessor: Option<TransactionId>,
+    predecessor: Option<TransactionId>,
     /// From when it hands over its own rows until it is stamped: those who have asked to hear of that.
     successors: Option<SmallVec<[TransactionId; 1]>>,
     /// The newest for each row, with the row's owner.
@@ -45,7 +49,7 @@ pub struct Handover {
     unanswered: SmallVec<[RowKey; 1]>,
     /// While it takes a row from its patron, which will say unasked that it is stamped.
     patron: Option<TransactionId>,
-    pub has_reserved: bool,
+    has_reserved: bool,
     /// Its last ticket from before it last asked for a row that it held. That sends the row's nominee back to the queue.
     locked_again_after: Ticket,
 }
@@ -54,6 +58,162 @@ impl Handover {
     /// Whether another transaction may be holding its rows too.
     pub fn is_under_way(&self) -> bool {
         self.successors.is_some()
+    }
+
+    pub fn predecessor(&self) -> Option<TransactionId> {
+        self.predecessor
+    }
+
+    pub fn forget_predecessor(&mut self, stamped: TransactionId) {
+        self.predecessor.take_if(|it| *it == stamped);
+    }
+
+    pub fn is_in_demand(&self) -> bool {
+        !self.in_demand.is_empty()
+    }
+
+    pub fn note_demand(&mut self, row: RowKey, location: Location) {
+        self.in_demand.push((row, location));
+    }
+
+    pub fn note_grant(&mut self, premise: &Premise) {
+        self.has_reserved |= matches!(premise, Premise::Allows { .. });
+    }
+
+    /// For locks that it is about to ask for.
+    pub fn review_nominations(&mut self, tickets: &Tickets, held: &HeldRows, items: &[Item]) {
+        if self.has_reserved
+            && items.iter().any(|item| held.has(&item.row))
+            && !planted!(patron_answers_former_nominee)
+        {
+            self.locked_again_after = tickets.last();
+        }
+    }
+
+    /// For a commit that is about to make its claims. Unless `may_give`, it only notes which rows are in demand.
+    pub fn begin(
+        &mut self,
+        shard: &mut Services,
+        id: TransactionId,
+        held: &HeldRows,
+        commit: &Commit,
+        may_give: bool,
+    ) {
+        let nominations = std::mem::take(&mut self.nominations);
+        for (owner, Nomination { page, key, .. }) in &nominations {
+            let row = RowKey { tree: page.tree, key: key.clone() };
+            if held.has(&row) && self.in_demand.iter().all(|(known, _)| *known != row) {
+                self.in_demand.push((row, Location { page: page.number, node: *owner }));
+            }
+        }
+        let is_wanted = self.is_in_demand() && Shortcut::Handover.is_on();
+        if !is_wanted || !may_give || !is_unhindered(commit) {
+            return;
+        }
+        self.successors = Some(SmallVec::new());
+        for (row, location) in self.in_demand.clone() {
+            let is_claimed = |it: &Write| it.row == row && !matches!(it.claim, Premise::Held);
+            let mut answered = None;
+            // One with a premise about the schema may run again, and lock its rows once more.
+            if commit.schema.is_none() && !commit.writes.iter().any(is_claimed) {
+                self.unanswered.push(row.clone());
+                let nomination = nominations
+                    .iter()
+                    .find(|(_, it)| it.page.tree == row.tree && it.key == row.key);
+                answered = nomination
+                    .filter(|(owner, it)| self.answer_nominee(shard, id.number, *owner, it))
+                    .map(|(_, it)| it.nominee);
+            }
+            let committing = Action::Committing { key: row.key, answered };
+            shard.cache.submit(id, Ticket::NONE, row.tree, Some(location), committing);
+        }
+    }
+
+    pub fn handle_nomination(
+        &mut self,
+        shard: &mut Services,
+        patron: u64,
+        owner: Incarnation,
+        new: Nomination,
+    ) {
+        let is_late = self.answer_nominee(shard, patron, owner, &new);
+        mark!(patron_answers_late_nomination, is_late);
+        let known = &mut self.nominations;
+        known.retain(|(_, old)| (old.page.tree, &old.key) != (new.page.tree, &new.key));
+        known.extend((!is_late).then_some((owner, new)));
+    }
+
+    /// Gives a nominee its row, if that is being handed over. Says whether it has.
+    fn answer_nominee(
+        &mut self,
+        shard: &mut Services,
+        patron: u64,
+        owner: Incarnation,
+        nomination: &Nomination,
+    ) -> bool {
+        let &Nomination { patron: (_, grant), nominee: (nominee, ticket), page, ref key } =
+            nomination;
+        let Handover { successors: Some(successors), unanswered, locked_again_after, .. } = self
+        else {
+            return false;
+        };
+        let place = unanswered.iter().position(|it| it.tree == page.tree && it.key == *key);
+        let Some(place) = place.filter(|_| grant > *locked_again_after) else { return false };
+        unanswered.swap_remove(place);
+        successors.push(nominee);
+        let location = Location { page: page.number, node: owner };
+        shard.send(
+            nominee.node,
+            Message::HandedOver { nominee: nominee.number, ticket, patron, location },
+        );
+        true
+    }
+
+    /// For a commit that has its timestamp, and is on its way to the log.
+    pub fn finish(&mut self, shard: &mut Services, id: TransactionId, passes_on: bool) {
+        for (RowKey { tree, key }, location) in self.in_demand.drain(..).filter(|_| passes_on) {
+            shard.cache.submit(id, Ticket::NONE, tree, Some(location), Action::Stamped { key });
+        }
+        self.release_successors(shard, id.number);
+    }
+
+    /// For a transaction that is being logged, or has failed.
+    pub fn release_successors(&mut self, shard: &mut Services, number: u64) {
+        for successor in self.successors.take().into_iter().flatten() {
+            tell_successor(shard, successor, number);
+        }
+    }
+
+    /// For a grant from a holder that had no timestamp yet.
+    pub fn succeed(&mut self, shard: &mut Services, number: u64, predecessor: TransactionId) {
+        shard.metrics.handovers += 1;
+        if !planted!(successor_does_not_wait) {
+            self.predecessor = Some(predecessor);
+            if self.patron != Some(predecessor) {
+                self.ask_predecessor(shard, number);
+            }
+        }
+    }
+
+    /// Also in each new epoch, since an eviction loses messages. A node that has left had no
+    /// transactions, and the replay settles those of one that was evicted before any request starts.
+    pub fn ask_predecessor(&mut self, shard: &mut Services, number: u64) {
+        let view = &shard.standing.view;
+        self.predecessor.take_if(|it| view.member_with(it.node).is_none());
+        if let Some(TransactionId { node, number: transaction }) = self.predecessor {
+            shard.send(node, Message::AwaitStamp { transaction, successor: number });
+        }
+    }
+
+    pub fn enter_era(&mut self, shard: &mut Services, number: u64) {
+        mark!(handover_meets_eviction, self.predecessor.is_some());
+        self.in_demand.clear();
+        self.nominations.clear();
+        self.unanswered.clear();
+        if planted!(successor_forgets_predecessor) {
+            self.predecessor = None;
+        }
+        self.ask_predecessor(shard, number);
     }
 }
 
@@ -70,86 +230,6 @@ fn is_unhindered(commit: &Commit) -> bool {
 }
 
 impl Transaction {
-    /// For locks that it is about to ask for.
-    pub fn review_nominations(&mut self, items: &[Item]) {
-        if self.handover.has_reserved
-            && items.iter().any(|item| self.held.contains_key(&item.row))
-            && !planted!(patron_answers_former_nominee)
-        {
-            self.handover.locked_again_after = Ticket(self.last_ticket);
-        }
-    }
-
-    /// For a commit that is about to make its claims.
-    pub fn hand_over(&mut self, shard: &mut Services, commit: &Commit) {
-        let nominations = std::mem::take(&mut self.handover.nominations);
-        for (owner, Nomination { page, key, .. }) in &nominations {
-            let row = RowKey { tree: page.tree, key: key.clone() };
-            if self.held.contains_key(&row) && self.in_demand.iter().all(|(known, _)| *known != row)
-            {
-                self.in_demand.push((row, Location { page: page.number, node: *owner }));
-            }
-        }
-        // A tentative commit may go back to being an open transaction, which must have its rows to itself.
-        let is_final = !commit.is_tentative && self.closed.is_empty() && !self.pledges();
-        let is_chained = commit.may_pass_on || self.chains.is_following();
-        let is_wanted = !self.in_demand.is_empty() && Shortcut::Handover.is_on();
-        if !is_wanted || !is_final || is_chained || !is_unhindered(commit) {
-            return;
-        }
-        self.handover.successors = Some(SmallVec::new());
-        for (row, location) in self.in_demand.clone() {
-            let is_claimed = |it: &Write| it.row == row && !matches!(it.claim, Premise::Held);
-            let mut answered = None;
-            // One with a premise about the schema may run again, and lock its rows once more.
-            if commit.schema.is_none() && !commit.writes.iter().any(is_claimed) {
-                self.handover.unanswered.push(row.clone());
-                let nomination = nominations
-                    .iter()
-                    .find(|(_, it)| it.page.tree == row.tree && it.key == row.key);
-                answered = nomination
-                    .filter(|(owner, it)| self.answer_nominee(shard, *owner, it))
-                    .map(|(_, it)| it.nominee);
-            }
-            let committing = Action::Committing { key: row.key, answered };
-            shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(location), committing);
-        }
-    }
-
-    pub fn handle_nomination(&mut self, shard: &mut Services, owner: Incarnation, new: Nomination) {
-        let is_late = self.answer_nominee(shard, owner, &new);
-        mark!(patron_answers_late_nomination, is_late);
-        let known = &mut self.handover.nominations;
-        known.retain(|(_, old)| (old.page.tree, &old.key) != (new.page.tree, &new.key));
-        known.extend((!is_late).then_some((owner, new)));
-    }
-
-    /// Gives a nominee its row, if that is being handed over. Says whether it has.
-    fn answer_nominee(
-        &mut self,
-        shard: &mut Services,
-        owner: Incarnation,
-        nomination: &Nomination,
-    ) -> bool {
-        let &Nomination { patron: (_, grant), nominee: (nominee, ticket), page, ref key } =
-            nomination;
-        let Handover { successors: Some(successors), unanswered, locked_again_after, .. } =
-            &mut self.handover
-        else {
-            return false;
-        };
-        let place = unanswered.iter().position(|it| it.tree == page.tree && it.key == *key);
-        let Some(place) = place.filter(|_| grant > *locked_again_after) else { return false };
-        unanswered.swap_remove(place);
-        successors.push(nominee);
-        let (patron, location) = (self.id.number, Location { page: page.number, node: owner });
-        shard.send(
-            nominee.node,
-            Message::HandedOver { nominee: nominee.number, ticket, patron, location },
-        );
-        true
-    }
-
     /// The owner may have answered too, or may yet.
     pub fn handle_handed_over(
         &mut self,
@@ -164,45 +244,6 @@ impl Transaction {
             self.handle_lock_answer(shard, ticket, location, Outcome::HandedOver(patron), None);
             self.handover.patron = None;
         }
-    }
-
-    /// For a transaction that is being logged, or has failed.
-    pub fn release_successors(&mut self, shard: &mut Services) {
-        for successor in self.handover.successors.take().into_iter().flatten() {
-            tell_successor(shard, successor, self.id.number);
-        }
-    }
-
-    /// For a grant from a holder that had no timestamp yet.
-    pub fn succeed(&mut self, shard: &mut Services, predecessor: TransactionId) {
-        shard.metrics.handovers += 1;
-        if !planted!(successor_does_not_wait) {
-            self.handover.predecessor = Some(predecessor);
-            if self.handover.patron != Some(predecessor) {
-                self.ask_predecessor(shard);
-            }
-        }
-    }
-
-    /// Also in each new epoch, since an eviction loses messages. A node that has left had no
-    /// transactions, and the replay settles those of one that was evicted before any request starts.
-    pub fn ask_predecessor(&mut self, shard: &mut Services) {
-        let view = &shard.standing.view;
-        self.handover.predecessor.take_if(|it| view.member_with(it.node).is_none());
-        if let Some(TransactionId { node, number }) = self.handover.predecessor {
-            shard
-                .send(node, Message::AwaitStamp { transaction: number, successor: self.id.number });
-        }
-    }
-
-    pub fn carry_handover_into_era(&mut self, shard: &mut Services) {
-        mark!(handover_meets_eviction, self.handover.predecessor.is_some());
-        self.handover.nominations.clear();
-        self.handover.unanswered.clear();
-        if planted!(successor_forgets_predecessor) {
-            self.handover.predecessor = None;
-        }
-        self.ask_predecessor(shard);
     }
 }
 

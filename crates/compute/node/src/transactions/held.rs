@@ -1,8 +1,109 @@
 //! What a transaction's node knows of each lock that it holds: enough to take it again.
 
-use tidepool_base::planted;
-use tidepool_cache::Location;
-use tidepool_protocol::{LockMode, Premise};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tidepool_base::{Incarnation, planted};
+use tidepool_cache::{Location, Locks};
+use tidepool_protocol::{LockMode, Premise, RowKey};
+
+#[derive(Default)]
+pub struct HeldRows {
+    rows: FxHashMap<RowKey, Held>,
+    /// The owners at which someone has waited for one of them.
+    awaited_at: SmallVec<[Incarnation; 2]>,
+}
+
+impl HeldRows {
+    /// None, in the memory of these.
+    pub fn recycle(mut self) -> HeldRows {
+        self.clear();
+        HeldRows { rows: self.rows, ..HeldRows::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn has(&self, row: &RowKey) -> bool {
+        self.rows.contains_key(row)
+    }
+
+    pub fn location_of(&self, row: &RowKey) -> Option<Location> {
+        Some(self.rows.get(row)?.location)
+    }
+
+    pub fn get_mut(&mut self, row: &RowKey) -> Option<&mut Held> {
+        self.rows.get_mut(row)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&RowKey, &Held)> {
+        self.rows.iter()
+    }
+
+    pub fn reserve(&mut self, count: usize) {
+        self.rows.reserve(count);
+    }
+
+    pub fn add(&mut self, row: RowKey, mode: LockMode, premise: Premise, location: Location) {
+        self.rows.entry(row).or_insert(Held::at(location)).add(mode, premise, location);
+    }
+
+    /// For a key that must be released at the end, and is never taken again.
+    pub fn add_claim(&mut self, row: RowKey, location: Location) {
+        self.rows.insert(row, Held::at(location));
+    }
+
+    pub fn remove(&mut self, row: &RowKey) -> Option<Held> {
+        self.rows.remove(row)
+    }
+
+    /// Forgets the `locks` that are about to be released, and says where they are.
+    pub fn give_up(&mut self, row: &RowKey, locks: Locks) -> Option<Location> {
+        let Locks::Above(kept) = locks else { return Some(self.remove(row)?.location) };
+        let held = self.rows.get_mut(row)?;
+        held.weaken(kept);
+        Some(held.location)
+    }
+
+    pub fn move_to(&mut self, other: &mut HeldRows, row: &RowKey) -> Option<Location> {
+        let (row, held) = self.rows.remove_entry(row)?;
+        let location = held.location;
+        other.rows.insert(row, held);
+        Some(location)
+    }
+
+    pub fn take_back(&mut self, other: HeldRows) {
+        self.rows.extend(other.rows);
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = (RowKey, Location)> {
+        self.rows.drain().map(|(row, held)| (row, held.location))
+    }
+
+    /// For locks that no owner has any more.
+    pub fn clear(&mut self) {
+        self.rows.clear();
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        self.rows.values().any(Held::is_deferred)
+    }
+
+    pub fn is_awaited_at(&self, owner: Incarnation) -> bool {
+        self.awaited_at.contains(&owner)
+    }
+
+    /// Says whether that is news.
+    pub fn note_awaited_at(&mut self, owner: Incarnation) -> bool {
+        let is_news = !self.is_awaited_at(owner);
+        self.awaited_at.extend(is_news.then_some(owner));
+        is_news
+    }
+}
 
 /// All of one transaction's grants on one key.
 pub struct Held {
@@ -15,11 +116,11 @@ pub struct Held {
 }
 
 impl Held {
-    pub fn at(location: Location) -> Held {
+    fn at(location: Location) -> Held {
         Held { location, modes: 0, reservations: Vec::new() }
     }
 
-    pub fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {
+    fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {
         self.location = location;
 
         match premise {
@@ -28,7 +129,7 @@ impl Held {
         }
     }
 
-    pub fn is_deferred(&self) -> bool {
+    fn is_deferred(&self) -> bool {
         self.reservations.iter().any(|it| matches!(it, Premise::Allows { is_exclusive: false, .. }))
     }
 
@@ -37,7 +138,7 @@ impl Held {
     }
 
     /// Puts `kept` in the place of the grants that are stronger.
-    pub fn weaken(&mut self, kept: LockMode) {
+    fn weaken(&mut self, kept: LockMode) {
         if self.grants().any(|(mode, _)| mode > kept) {
             self.modes |= 1 << kept as u8;
         }

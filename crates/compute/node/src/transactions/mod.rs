@@ -1,6 +1,7 @@
 //! A transaction's life on its own shard: its requests, their replies, and its end.
 //!
 //! A [`Transaction`] is a state machine, whose state is its [`Work`]. Each kind of work has a file.
+//! What outlasts a request belongs to its *parts*, whose fields are private. The transaction calls them, and never they it.
 //! A transaction acts through the shard's [`Services`], and never sees another. `open.rs` keeps them all.
 
 pub(crate) mod acquire;
@@ -21,30 +22,39 @@ pub(crate) mod parting;
 pub(crate) mod queue;
 pub(crate) mod read;
 pub(crate) mod rewind;
+pub(crate) mod role;
 pub(crate) mod sample;
+pub(crate) mod snapshots;
 pub(crate) mod spilling;
 pub(crate) mod stamping;
 pub(crate) mod surviving;
 pub(crate) mod table_locks;
+pub(crate) mod tickets;
 pub(crate) mod two_phase;
 pub(crate) mod waiving;
 
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
-use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, planted};
+use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket};
 use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
 
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
 use crate::transactions::commit::{Committing, Stage};
-use crate::transactions::held::Held;
+use crate::transactions::cut::Cutting;
+use crate::transactions::held::HeldRows;
 use crate::transactions::read::{Reading, Scanning};
-use crate::transactions::stamping::Early;
+use crate::transactions::rewind::Rewinding;
+use crate::transactions::role::Role;
+use crate::transactions::sample::Sampling;
+use crate::transactions::snapshots::Snapshots;
 use crate::transactions::table_locks::Closing;
+use crate::transactions::tickets::{Tickets, index_of, ticket_at};
 use crate::transport::message::{Call, Message};
 
 const LEAST_BULK_OPERATIONS: u64 = 2048;
+
+/// The reply to a request, if an answer has ended that.
+type Ending = Option<Result<Reply, EngineError>>;
 
 /// The request that is running.
 #[derive(Default)]
@@ -64,9 +74,9 @@ pub enum Work {
     DrawingKey(drawn_keys::DrawingKey),
     Reading(Reading),
     Scanning(Scanning),
-    Rewinding(rewind::Rewinding),
-    Sampling(sample::Sampling),
-    Cutting(cut::Cutting),
+    Rewinding(Rewinding),
+    Sampling(Sampling),
+    Cutting(Cutting),
     Acquiring(Acquisition),
     /// An eviction has undone it, and it starts again when the shard opens.
     Suspended(Acquisition),
@@ -83,15 +93,23 @@ pub enum Work {
     Committing(Committing),
 }
 
+impl Work {
+    /// Whether or not its wave is under way.
+    pub fn acquisition(&self) -> Option<&Acquisition> {
+        match self {
+            Work::Acquiring(acquisition) | Work::Suspended(acquisition) => Some(acquisition),
+            _ => None,
+        }
+    }
+}
+
 pub struct Transaction {
     pub id: TransactionId,
     /// A timestamp that was issued before it began.
     pub began: Timestamp,
-    last_ticket: u64,
     pub work: Work,
     /// When the client asked for the reply that it is waiting for.
     pub asked_at: Option<Moment>,
-    watch: overdue::Watch,
     reply: Option<Result<Reply, EngineError>>,
     /// What all further requests fail with.
     pub failure: Option<EngineError>,
@@ -100,46 +118,25 @@ pub struct Transaction {
     has_committed_unvouched: bool,
     /// Whether it is in the queue of those that are parked.
     is_queued: bool,
-    pub held: FxHashMap<RowKey, Held>,
-    /// Its reservations that others are likely to be waiting for.
-    pub in_demand: Vec<(RowKey, Location)>,
-    /// The owners at which someone has waited for one of its locks.
-    pub awaited_at: SmallVec<[Incarnation; 2]>,
-    pub handover: handover::Handover,
-    pub chains: following::Chains,
-    pub parting: parting::Parting,
-    /// The last from whose head it has taken rows.
-    pub queue: Option<queue::Queue>,
-    pub early: Option<Early>,
-    pub early_draw: Option<drawing::EarlyDraw>,
-    pub drawn: Option<drawn_keys::DrawnValue>,
-    pub scan_pace: read::ScanPace,
-    pub snapshots: SmallVec<[(Timestamp, Moment); 1]>,
-    /// See [`Request::Guess`].
-    pub guess: Option<Timestamp>,
-    /// The earliest [`tidepool_protocol::Awaited::since`] of this run and those before it.
-    pub awaited_since: Option<Timestamp>,
-    /// See [`Self::pin_marks`].
-    pub pinned_marks: Option<(Timestamp, Moment)>,
-    pub entered: SmallVec<[TableLock; 4]>,
-    pub closed: Vec<TableLock>,
-    /// See [`Request::Intend`].
-    intention: Option<Box<crate::coordinator::deadlock::Intention>>,
-    /// Another transaction of the same client.
-    pub companion: Option<TransactionId>,
-    /// It is a batch of its companion: see [`Request::Spill`].
-    pub writes_intents: bool,
-    /// See [`Request::Assist`].
-    is_worker: bool,
-    /// If it is a delegate, or a batch of one: see [`Request::Represent`].
-    pub leader: Option<TransactionId>,
-    /// Whose outcome key it holds, or its leader does.
-    pub writer: Option<tidepool_protocol::intent::WriterId>,
-    /// How many scans have borrowed its snapshots. For a borrower, [`Self::extent`] of its lender.
-    pub lent_operations: u64,
-    /// Of its commit, until that has been seen to.
-    pub two_phase: Option<std::sync::Arc<tidepool_protocol::prepared::TwoPhase>>,
     pub cost: Cost,
+
+    // Its parts. None of them sees the transaction or its work.
+    pub tickets: Tickets,
+    pub role: Role,
+    watch: overdue::Watch,
+    pub snapshots: Snapshots,
+    scan_pace: read::ScanPace,
+    pub held: HeldRows,
+    pub tables: table_locks::HeldTables,
+    /// The last from whose head it has taken rows.
+    queue: Option<queue::Queue>,
+    pub handover: handover::Handover,
+    chains: following::Chains,
+    early_stamp: stamping::EarlyStamp,
+    early_draw: drawing::EarlyDraw,
+    drawn: Option<drawn_keys::DrawnValue>,
+    phase: two_phase::Phase,
+    parting: parting::Parting,
 }
 
 impl Transaction {
@@ -147,47 +144,35 @@ impl Transaction {
         Transaction {
             id,
             began,
-            last_ticket: Ticket::NONE.0,
             work: Work::Idle,
             asked_at: None,
-            watch: overdue::Watch::default(),
             reply: None,
             failure: None,
             is_ended: false,
             has_committed_unvouched: false,
             is_queued: false,
-            held: FxHashMap::default(),
-            in_demand: Vec::new(),
-            awaited_at: SmallVec::new(),
+            cost: Cost::default(),
+            tickets: Tickets::new(id),
+            role: Role::default(),
+            watch: Default::default(),
+            snapshots: Snapshots::default(),
+            scan_pace: Default::default(),
+            held: HeldRows::default(),
+            tables: Default::default(),
+            queue: None,
             handover: Default::default(),
             chains: Default::default(),
-            parting: Default::default(),
-            queue: None,
-            early: None,
-            early_draw: None,
+            early_stamp: Default::default(),
+            early_draw: Default::default(),
             drawn: None,
-            scan_pace: read::ScanPace::default(),
-            snapshots: SmallVec::new(),
-            guess: None,
-            awaited_since: None,
-            pinned_marks: None,
-            entered: SmallVec::new(),
-            closed: Vec::new(),
-            intention: None,
-            companion: None,
-            writes_intents: false,
-            is_worker: false,
-            leader: None,
-            writer: None,
-            lent_operations: 0,
-            two_phase: None,
-            cost: Cost::default(),
+            phase: Default::default(),
+            parting: Default::default(),
         }
     }
 
     /// How many operations have been done for it.
     pub fn extent(&self) -> u64 {
-        self.cost.local_hits + self.cost.remote_operations + self.lent_operations
+        self.cost.local_hits + self.cost.remote_operations + self.role.lent_operations()
     }
 
     /// A report or a batch leaves pages where they are, also those in which it looks up single rows.
@@ -195,23 +180,6 @@ impl Transaction {
     pub fn is_bulk(&self) -> bool {
         self.extent() >= LEAST_BULK_OPERATIONS
     }
-
-    /// The first of `count` new tickets. Answers to an abandoned request then match no later one.
-    pub fn take_tickets(&mut self, count: usize) -> Ticket {
-        let first = Ticket(self.last_ticket + 1);
-        self.last_ticket += count as u64;
-        first
-    }
-}
-
-/// The ticket `index` places after `first`.
-pub fn ticket_at(first: Ticket, index: usize) -> Ticket {
-    Ticket(first.0 + index as u64)
-}
-
-/// The inverse of [`ticket_at`]. A ticket from an earlier request has no index.
-pub fn index_of(first: Ticket, ticket: Ticket) -> Option<usize> {
-    ticket.0.checked_sub(first.0).map(|index| index as usize)
 }
 
 impl Transaction {
@@ -227,7 +195,7 @@ impl Transaction {
 
     /// The intent of a mere lock is tiny, so the log's limit does not pace its writer, though each may make a wide page dirty.
     fn outruns_stores(&self, shard: &Services, request: &Request) -> bool {
-        matches!(request, Request::Commit(_) if self.writes_intents)
+        matches!(request, Request::Commit(_) if self.role.is_batch())
             && shard.cache.is_clogged()
             && self.asked_at.is_some_and(|asked_at| shard.now - asked_at < MOST_WAIT_FOR_CACHE)
     }
@@ -239,7 +207,7 @@ impl Transaction {
             needs_log && shard.now >= shard.standing.lease_until && !planted!(commit_without_lease);
         let must_wait = lacks_lease
             || needs_log && shard.is_log_hesitant()
-            || self.handover.predecessor.is_some()
+            || self.handover.predecessor().is_some()
             || self.outruns_stores(shard, &request);
         if !shard.standing.is_open() || must_wait || lacks_log_room(shard, &request) {
             self.work = Work::Parked(request);
@@ -248,7 +216,7 @@ impl Transaction {
         self.watch = overdue::Watch::start(shard.now);
         if !matches!(request, Request::Acquire(_) | Request::TryAcquire(_) | Request::Sequence(..))
         {
-            self.waste_early_draw(shard);
+            self.early_draw.waste(shard);
         }
         if !matches!(
             request,
@@ -263,16 +231,44 @@ impl Transaction {
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
             Request::Guess => self.start_guess(shard),
-            Request::Rewind { snapshot, reads } => self.start_rewind(shard, snapshot, reads),
+            Request::Rewind { snapshot, reads } if reads.ranges.is_empty() => {
+                self.reply(shard, Ok(Reply::Snapshot(snapshot)))
+            }
+            Request::Rewind { snapshot, reads } => {
+                self.work =
+                    Work::Rewinding(Rewinding::start(shard, &mut self.tickets, snapshot, reads))
+            }
             request @ (Request::Read { .. }
             | Request::ReadSome { .. }
-            | Request::ReadOwn { .. }) => self.start_reading(shard, request),
-            Request::Sample { tree, leaves } => self.start_sample(shard, tree, leaves as usize),
-            Request::Cut(spans) => self.start_cut(shard, spans),
+            | Request::ReadOwn { .. }) => self.read(shard, request, None),
+            Request::Sample { tree, leaves } => {
+                self.work =
+                    Work::Sampling(Sampling::start(shard, &mut self.tickets, tree, leaves as usize))
+            }
+            Request::Cut(spans) if spans.is_empty() => {
+                self.reply(shard, Ok(Reply::Cut(Vec::new())))
+            }
+            Request::Cut(spans) => {
+                self.work = Work::Cutting(Cutting::start(shard, &mut self.tickets, spans))
+            }
             Request::Glimpse(rows) => self.start_glimpse(shard, rows),
-            Request::ReadLatest(row) | Request::Glance(row) => self.start_read_latest(shard, row),
-            Request::Scan(scan) => self.start_scan(shard, scan),
-            Request::Attach(attachment) if self.is_worker => {
+            Request::ReadLatest(row) | Request::Glance(row) => {
+                self.read(shard, Request::ReadLatest(row), None)
+            }
+            Request::Scan(scan) if scan.range.is_empty() => {
+                self.reply(shard, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }))
+            }
+            Request::Scan(scan) => {
+                let is_bulk = self.is_bulk();
+                self.work = Work::Scanning(Scanning::start(
+                    shard,
+                    &mut self.tickets,
+                    &self.scan_pace,
+                    scan,
+                    is_bulk,
+                ));
+            }
+            Request::Attach(attachment) if self.role.is_worker() => {
                 shard.cache.attach(&attachment);
                 self.reply(shard, Ok(Reply::Accompanied));
             }
@@ -295,9 +291,12 @@ impl Transaction {
             Request::Reserve { row, increment, is_exclusive } => {
                 self.start_reserve(shard, row, increment, is_exclusive)
             }
-            Request::LeaveChains => self.leave_chains(shard),
+            Request::LeaveChains => {
+                self.chains.withdraw_all(shard, &mut self.tickets);
+                self.reply(shard, Ok(Reply::Unlocked));
+            }
             Request::Unfollow => {
-                self.withdraw_offers(shard, |_| true);
+                self.chains.withdraw_all(shard, &mut self.tickets);
                 let rows = self.chains.provisional_rows();
                 self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))
             }
@@ -307,28 +306,38 @@ impl Transaction {
                 self.start_table_lock(shard, table_lock, mode, wait)
             }
             Request::Reopen(table_lock) => self.reopen_table_lock(shard, table_lock),
-            Request::Leave(table_lock) => self.leave_table_lock(shard, table_lock),
-            Request::Intend(wanted) => self.intend(shard, wanted),
+            Request::Leave(table_lock) => {
+                self.tables.leave(shard, self.id.number, Some(table_lock));
+                self.reply(shard, Ok(Reply::Unlocked));
+            }
+            Request::Intend(wanted) => {
+                self.tables.intend(wanted);
+                self.reply(shard, Ok(Reply::Noted));
+            }
             Request::Holdings => self.reply(shard, Ok(Reply::Holdings(self.holdings().into()))),
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
-            Request::DrawEarly(sequence) => self.draw_early(shard, sequence),
+            Request::DrawEarly(sequence) => {
+                if !self.chains.is_involved() {
+                    self.early_draw.ask(shard, &mut self.tickets, sequence);
+                }
+                self.reply(shard, Ok(Reply::Noted));
+            }
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
             Request::Assist(leader) => {
-                (self.companion, self.is_worker) = (Some(leader), true);
-                self.lent_operations += LEAST_BULK_OPERATIONS;
+                self.role.assist(leader);
+                self.role.add_lent_operations(LEAST_BULK_OPERATIONS);
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::KeepMarks(since) => {
-                self.keep_marks_after([since]);
+                self.snapshots.keep_marks_after([since]);
                 self.reply(shard, Ok(Reply::Unlocked));
             }
             Request::Accompany(other) => {
-                self.companion = Some(other);
+                self.role.accompany(other);
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Represent { leader, writer } => {
-                (self.companion, self.leader, self.writer) =
-                    (Some(leader), Some(leader), Some(writer));
+                self.role.represent(leader, writer);
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Withdraw { rows, steps } => self.start_withdrawal(shard, rows, steps),
@@ -357,29 +366,32 @@ impl Transaction {
         if let Outcome::GrantedMany(rows) = outcome {
             return self.handle_many_granted(shard, ticket, location, rows);
         }
-        match &mut self.work {
-            Work::Reading(_) => self.handle_read(shard, ticket, outcome),
-            Work::Sampling(_) => self.handle_sampled(shard, ticket, outcome),
-            Work::Cutting(_) => self.handle_cut(shard, ticket, outcome),
-            Work::Rewinding(_) => self.handle_validated(shard, ticket, outcome),
-            Work::Scanning(_) => self.handle_scanned(shard, ticket, outcome),
+        let ending = match &mut self.work {
+            Work::Reading(_) => return self.handle_read(shard, ticket, outcome),
             Work::Acquiring(_) => {
-                self.handle_lock_answer(shard, ticket, location, outcome, answer.floor)
+                return self.handle_lock_answer(shard, ticket, location, outcome, answer.floor);
             }
-            Work::DrawingKey(_) => self.handle_key_locked(shard, ticket, location, &outcome),
-            Work::Taking(_) => self.handle_taken(shard, ticket, location, outcome),
-            Work::Committing(_) if self.two_phase.is_some() => {
-                self.handle_pledge_moved(shard, ticket, location)
+            Work::DrawingKey(_) => {
+                return self.handle_key_locked(shard, ticket, location, &outcome);
             }
-            Work::Committing(_) => self.handle_commit_answer(shard, ticket, from, outcome),
+            Work::Taking(_) => return self.handle_taken(shard, ticket, location, outcome),
+            Work::Committing(_) if self.phase.is_due() => {
+                return self.handle_pledge_moved(shard, ticket, location);
+            }
+            Work::Committing(_) => return self.handle_commit_answer(shard, ticket, from, outcome),
+            Work::Sampling(it) => it.handle(ticket, outcome),
+            Work::Cutting(it) => it.handle(ticket, outcome),
+            Work::Rewinding(it) => it.handle(shard, self.id, &mut self.snapshots, ticket, outcome),
+            Work::Scanning(it) => it.handle(shard, self.id, &mut self.scan_pace, ticket, outcome),
             Work::Unlocking { first, outstanding } if ticket >= *first => {
                 *outstanding -= 1;
-                if *outstanding == 0 {
-                    self.work = Work::Idle;
-                    self.reply(shard, Ok(Reply::Unlocked));
-                }
+                (*outstanding == 0).then_some(Ok(Reply::Unlocked))
             }
-            _ => {}
+            _ => None,
+        };
+        if let Some(reply) = ending {
+            self.work = Work::Idle;
+            self.reply(shard, reply);
         }
     }
 
@@ -389,19 +401,12 @@ impl Transaction {
         shard: &mut Services,
         rows: impl ExactSizeIterator<Item = (RowKey, Locks)>,
     ) {
-        let first = self.take_tickets(rows.len());
+        let first = self.tickets.take(rows.len());
         let mut outstanding = 0;
         for (row, locks) in rows {
-            self.withdraw_offers(shard, |offered| *offered == row);
+            self.chains.withdraw(shard, &mut self.tickets, |offered| *offered == row);
             self.chains.leave(&row);
-            let location = match locks {
-                Locks::Above(kept) => self.held.get_mut(&row).map(|held| {
-                    held.weaken(kept);
-                    held.location
-                }),
-                _ => self.held.remove(&row).map(|held| held.location),
-            };
-            if let Some(location) = location {
+            if let Some(location) = self.held.give_up(&row, locks) {
                 let (ticket, release) =
                     (ticket_at(first, outstanding), Action::Release { key: row.key, locks });
                 shard.cache.submit(self.id, ticket, row.tree, Some(location), release);
@@ -438,8 +443,10 @@ impl Transaction {
                 return self.work = work;
             }
             Work::Closing(closing) => self.give_up_closing(shard, &closing),
-            Work::Entering { table_lock, .. } => self.release_closers(shard, Some(table_lock)),
-            Work::Reading(reading) => reading.give_up(self),
+            Work::Entering { table_lock, .. } => {
+                table_locks::release_closers(shard, self.id.number, Some(table_lock))
+            }
+            Work::Reading(reading) => reading.give_up(&mut self.snapshots),
             Work::Parked(Request::Commit(commit)) => self.turn_down(shard, &commit),
             Work::Suspended(acquisition) => self.drop_acquisition(shard, &acquisition),
             Work::Parked(_)
@@ -476,26 +483,25 @@ impl Transaction {
     /// Lets go of all that the transaction holds, and accepts no more requests from it.
     pub fn conclude(&mut self, shard: &mut Services) {
         self.release_rows(shard);
-        self.reopen_table_locks(shard, false);
+        self.tables.reopen_all(shard, self.id.number, false);
     }
 
     /// [`Self::conclude`], except for the table locks that it has closed.
     pub fn release_rows(&mut self, shard: &mut Services) {
         self.failure.get_or_insert(COMMIT_IS_OVER);
-        self.snapshots.clear();
-        self.release_successors(shard);
-        self.guess = None;
-        self.waste_early_draw(shard);
+        self.snapshots.release_all();
+        self.handover.release_successors(shard, self.id.number);
+        self.early_draw.waste(shard);
         self.forget_drawn_value(shard);
-        (self.early, self.chains) = Default::default();
+        (self.early_stamp, self.chains) = Default::default();
         self.release_for_principal(shard);
-        for (row, Held { location, .. }) in self.held.drain() {
+        for (row, location) in self.held.drain() {
             self.parting.release(shard, self.id, row, location, Locks::All);
         }
-        if self.writer.is_some() {
+        if self.role.writer().is_some() {
             shard.cache.forget_local_locks(self.id);
         }
-        self.leave_table_locks(shard);
+        self.tables.leave(shard, self.id.number, None);
     }
 
     pub fn handle_victim(&mut self, shard: &mut Services, ticket: Ticket, gives_way: bool) {
@@ -510,14 +516,6 @@ impl Transaction {
         } else if is_still_waiting && !planted!(no_deadlock_detection) {
             shard.metrics.deadlocks += 1;
             self.interrupt(shard, EngineError::Deadlock);
-        }
-    }
-
-    pub fn release_snapshot(&mut self, snapshot: Timestamp) {
-        if self.guess.take_if(|guess| *guess == snapshot).is_none()
-            && let Some(index) = self.snapshots.iter().position(|&(held, _)| held == snapshot)
-        {
-            self.snapshots.swap_remove(index);
         }
     }
 }

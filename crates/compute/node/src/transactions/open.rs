@@ -11,6 +11,7 @@ use tidepool_protocol::{Dispensed, EngineError, Reply, Request, RowKey, SchemaVe
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_LEASE};
+use crate::transactions::acquire::Acquisition;
 use crate::transactions::commit::Stage;
 use crate::transactions::horizon::SnapshotClock;
 use crate::transactions::{COMMIT_IS_OVER, Transaction, Work, drawing};
@@ -109,8 +110,7 @@ impl Transactions {
         let id = TransactionId { node: shard.me, number: self.last_number };
         let transaction = match self.spare.pop() {
             Some(mut spare) => {
-                spare.held.clear();
-                let held = std::mem::take(&mut spare.held);
+                let held = std::mem::take(&mut spare.held).recycle();
                 *spare = Transaction::new(id, shard.known_issued());
                 spare.held = held;
                 spare
@@ -130,7 +130,7 @@ impl Transactions {
             matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
         let lender = if let Request::Scan(scan) = &request { scan.lender } else { None };
         let inherited = lender.and_then(|id| self.get_mut(id.number)).map_or(0, |lender| {
-            lender.lent_operations += 1;
+            lender.role.add_lent_operations(1);
             lender.extent()
         });
         let request = match request {
@@ -138,8 +138,7 @@ impl Transactions {
             other => other,
         };
         self.with(number, |transaction| {
-            transaction.lent_operations += inherited;
-
+            transaction.role.add_lent_operations(inherited);
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
             transaction.asked_at = Some(now);
             match transaction.failure {
@@ -156,11 +155,7 @@ impl Transactions {
         let Request::Scan(scan) = request else { return false };
         let holds_snapshot = |lender: TransactionId| {
             let lender = self.get(lender.number).filter(|it| it.id == lender);
-            lender.is_some_and(|it| {
-                it.is_worker
-                    || it.guess == Some(scan.snapshot)
-                    || it.snapshots.iter().any(|&(held, _)| held == scan.snapshot)
-            })
+            lender.is_some_and(|it| it.role.is_worker() || it.snapshots.has(scan.snapshot))
         };
         shard.standing.is_open() && !scan.lender.is_none_or(holds_snapshot)
     }
@@ -260,7 +255,7 @@ impl Transactions {
     ) -> Option<SchemaVersion> {
         let transaction = self.get_mut(number)?;
         let may_enter = shard.standing.is_open() && transaction.failure.is_none();
-        (may_enter && transaction.enter(&shard.table_locks, table_lock))
+        (may_enter && transaction.tables.enter(&shard.table_locks, transaction.id, table_lock))
             .then_some(shard.table_locks.schema_version)
     }
 
@@ -298,7 +293,7 @@ impl Transactions {
         predecessor: TransactionId,
     ) {
         let Some(successor) = self.get_mut(number) else { return };
-        successor.handover.predecessor.take_if(|it| *it == predecessor);
+        successor.handover.forget_predecessor(predecessor);
         if matches!(successor.work, Work::Parked(_)) {
             self.unpark(shard);
         }
@@ -337,7 +332,7 @@ impl Transactions {
                         && !shard.table_locks.is_behind(table_lock, it.id, closer)
                 };
                 let mut inside = self.numbers_where(|it| {
-                    it.id != closer && (it.entered.contains(&table_lock) || is_ahead(it))
+                    it.id != closer && (it.tables.is_inside(table_lock) || is_ahead(it))
                 });
                 // The closer may have been given a row of theirs already.
                 let are_ending = inside
@@ -353,7 +348,7 @@ impl Transactions {
             TableLockMessage::Outwait { table_lock, closer: number, ticket } => {
                 let closer = TransactionId { node: from, number };
                 let inside =
-                    self.numbers_where(|it| it.id != closer && it.entered.contains(&table_lock));
+                    self.numbers_where(|it| it.id != closer && it.tables.is_inside(table_lock));
                 if inside.is_empty() {
                     let closed =
                         TableLockMessage::Closed { closer: number, ticket, is_empty: true };
@@ -399,8 +394,9 @@ impl Transactions {
         let is_live = |it: &Transaction| it.failure.is_none() || it.asked_at.is_some();
         let is_advisory = |row: &RowKey| row.tree == TreeId::ADVISORY_LOCKS;
         self.with_each(is_live, |it| {
-            let holds_for_session =
-                it.companion.is_some() && !it.held.is_empty() && it.held.keys().all(is_advisory);
+            let holds_for_session = it.role.companion().is_some()
+                && !it.held.is_empty()
+                && it.held.iter().all(|(row, _)| is_advisory(row));
             // It lets go when its session ends. Until then the client takes the locks for its own.
             match holds_for_session
                 && matches!(it.work, Work::Idle)
@@ -416,7 +412,7 @@ impl Transactions {
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
         shard.fresh_rows.clear();
-        self.open.values_mut().for_each(|transaction| transaction.early_draw = None);
+        self.open.values_mut().for_each(|transaction| transaction.early_draw.forget());
         self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
         self.with_each(|_| true, |it| it.enter_era(shard));
@@ -425,7 +421,7 @@ impl Transactions {
     /// For a new epoch of the same era. The old coordinator's answers no longer count.
     pub fn enter_epoch(&mut self, shard: &mut Services, joined: &[Incarnation]) {
         shard.stamps.ask_again();
-        self.open.values_mut().for_each(|transaction| transaction.early_draw = None);
+        self.open.values_mut().for_each(|transaction| transaction.early_draw.forget());
         self.with_each(
             |it| matches!(it.work, Work::Drawing(_)),
             |transaction| {
@@ -435,7 +431,10 @@ impl Transactions {
                 transaction.work = Work::Parked(call.into_request());
             },
         );
-        self.with_each(|it| it.handover.predecessor.is_some(), |it| it.ask_predecessor(shard));
+        self.with_each(
+            |it| it.handover.predecessor().is_some(),
+            |it| it.handover.ask_predecessor(shard, it.id.number),
+        );
         let era = shard.standing.view.era;
         let joined = if planted!(joiner_ignores_gates) { &[] } else { joined };
         self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
@@ -471,7 +470,7 @@ impl Transactions {
             |it| it.has_stalled(now, lock_patience),
             |transaction| {
                 shard.metrics.stalled_offers += 1;
-                transaction.withdraw_offers(shard, |_| true);
+                transaction.chains.withdraw_all(shard, &mut transaction.tickets);
             },
         );
         self.with_each(
@@ -507,7 +506,7 @@ impl Transactions {
         let unfinished = self.open.values_mut().filter_map(|it| match &it.work {
             Work::Committing(committing) => committing.unfinished_timestamp(),
             _ if planted!(early_below_watermark) => None,
-            _ => it.review_early_timestamp(stale),
+            _ => it.early_stamp.review(stale),
         });
         unfinished.map(Timestamp::previous).fold(issued, Ord::min)
     }
@@ -515,11 +514,15 @@ impl Transactions {
     /// Ages its snapshots by a round, and tells how far they let pages prune, up to `limit`.
     pub fn report_horizon(&mut self, shard: &Services, limit: Timestamp) -> Horizon {
         self.snapshot_clock.count_round(shard.now, &shard.config);
-        self.open.values_mut().for_each(|it| it.pin_marks(self.snapshot_clock.now()));
-        let guesses =
-            self.iter().filter_map(|it| it.guess.filter(|_| !planted!(guess_holds_no_versions)));
+        for transaction in self.open.values_mut() {
+            let since = transaction.work.acquisition().and_then(Acquisition::keeps_marks_after);
+            transaction.snapshots.pin_marks(since, self.snapshot_clock.now());
+        }
+        let guesses = self
+            .iter()
+            .filter_map(|it| it.snapshots.guess().filter(|_| !planted!(guess_holds_no_versions)));
         let limit = guesses.fold(limit, Ord::min);
-        let held = self.iter().flat_map(|it| [&it.snapshots[..], it.pinned_marks.as_slice()]);
+        let held = self.iter().flat_map(|it| it.snapshots.pins());
         self.snapshot_clock.horizon(&shard.config, limit, held)
     }
 
@@ -534,7 +537,7 @@ impl Transactions {
     /// The successors that wait for a predecessor. In a cycle, that one waits for a lock, and is the better victim.
     pub fn successions(&self) -> impl Iterator<Item = Wait> {
         self.iter().filter(|it| matches!(it.work, Work::Parked(_))).filter_map(|it| {
-            let blocker = it.handover.predecessor?;
+            let blocker = it.handover.predecessor()?;
             Some(Wait { waiter: it.id, ticket: Ticket::NONE, blocker, age: u32::MAX, behind: None })
         })
     }
@@ -548,6 +551,6 @@ impl Transactions {
     pub fn companions(&self) -> Vec<(TransactionId, TransactionId)> {
         // One that is past its locks lets go of them whatever its client waits for.
         let waiting = self.iter().filter(|it| !matches!(it.work, Work::Committing(_)));
-        waiting.filter_map(|it| Some((it.id, it.companion?))).collect()
+        waiting.filter_map(|it| Some((it.id, it.role.companion()?))).collect()
     }
 }

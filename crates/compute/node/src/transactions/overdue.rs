@@ -155,7 +155,7 @@ impl Transaction {
             }
             (Some(Due::Sounding), Work::Acquiring(acquisition)) => {
                 let row = acquisition.awaited_row().expect("it waits").clone();
-                let ticket = self.take_tickets(1);
+                let ticket = self.tickets.take(1);
                 self.watch.sounding = Some(ticket);
                 shard.cache.submit(
                     self.id,

@@ -66,16 +66,16 @@ impl Parting {
 impl Transaction {
     pub fn let_go(&mut self, shard: &mut Services, now: Moment) {
         if !matches!(self.work, Work::Committing(_)) {
-            if !self.closed.is_empty() {
+            if self.tables.has_closed_any() {
                 self.parting.outstanding = shard.standing.view.shards().count();
             }
             self.failure.get_or_insert(EngineError::Cancelled);
             self.release_rows(shard);
-            self.reopen_table_locks(shard, true);
+            self.tables.reopen_all(shard, self.id.number, true);
         }
         self.asked_at = Some(now);
         let releases = std::mem::take(&mut self.parting.releases);
-        let first = self.take_tickets(releases.len());
+        let first = self.tickets.take(releases.len());
         self.parting.tickets = Some(first..ticket_at(first, releases.len()));
         self.parting.outstanding += releases.len();
         // An evicted shard hears no more.

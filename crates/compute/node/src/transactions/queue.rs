@@ -6,7 +6,6 @@ use tidepool_cache::{Action, Location, Outcome, Ticket};
 use tidepool_protocol::{LockMode, Premise, Reply, Request, RowKey};
 
 use crate::services::Services;
-use crate::transactions::held::Held;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work};
 
@@ -41,7 +40,7 @@ impl Transaction {
         mode: LockMode,
         count: u32,
     ) {
-        let ticket = self.take_tickets(1);
+        let ticket = self.tickets.take(1);
         let has_learnt = match self.queue {
             Some(queue) if queue.tree == tree => queue.has_learnt,
             _ => self.extent() > 0 || !self.held.is_empty(),
@@ -71,8 +70,7 @@ impl Transaction {
             return self.reply(shard, Err(error_of(&outcome)));
         };
         for (key, _) in rows.iter() {
-            let held = self.held.entry(RowKey { tree, key: key.into() });
-            held.or_insert(Held::at(location)).add(mode, Premise::Any, location);
+            self.held.add(RowKey { tree, key: key.into() }, mode, Premise::Any, location);
         }
         match self.failure {
             Some(_) => self.release_rows(shard),

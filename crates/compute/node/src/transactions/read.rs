@@ -7,7 +7,9 @@ use tidepool_cache::{Action, Outcome, Ticket};
 use tidepool_protocol::{EngineError, Reply, Request, RowKey, Scan};
 
 use crate::services::Services;
-use crate::transactions::{Transaction, Work, index_of, ticket_at};
+use crate::transactions::snapshots::Snapshots;
+use crate::transactions::tickets::Tickets;
+use crate::transactions::{Ending, Transaction, Work, index_of, ticket_at};
 
 const TYPICAL_ROWS_PER_PAGE: usize = 64;
 const MAX_PAGES_PER_SCAN: usize = 64;
@@ -107,18 +109,18 @@ impl Reading {
         self.has_large_rows = true;
     }
 
-    pub fn into_request(self, transaction: &mut Transaction) -> Request {
+    pub fn into_request(self, snapshots: &mut Snapshots) -> Request {
         match (self.request, self.own_snapshot) {
             (Request::Read { mut rows, .. }, Some(snapshot)) => {
-                transaction.release_snapshot(snapshot);
+                snapshots.release(snapshot);
                 Request::ReadLatest(rows.remove(0))
             }
             (request, _) => request,
         }
     }
 
-    pub fn give_up(self, transaction: &mut Transaction) {
-        self.own_snapshot.into_iter().for_each(|snapshot| transaction.release_snapshot(snapshot));
+    pub fn give_up(self, snapshots: &mut Snapshots) {
+        self.own_snapshot.into_iter().for_each(|snapshot| snapshots.release(snapshot));
     }
 }
 
@@ -154,7 +156,7 @@ struct Part {
 
 impl Transaction {
     pub fn start_snapshot(&mut self, shard: &mut Services, then_read: Option<RowKey>) {
-        let ticket = self.take_tickets(1);
+        let ticket = self.tickets.take(1);
         shard.stamps.want_snapshot(self.id.number, ticket);
         self.work = Work::Stamping { ticket, then_read };
     }
@@ -168,7 +170,7 @@ impl Transaction {
     ) {
         match std::mem::take(&mut self.work) {
             Work::Stamping { ticket, then_read } if ticket == asked => {
-                self.snapshots.push((snapshot, taken));
+                self.snapshots.add(snapshot, taken);
                 match then_read {
                     Some(row) => {
                         let rows = vec![row];
@@ -188,31 +190,28 @@ impl Transaction {
     /// It lies at or above every horizon that this shard has reported, so no later version has been pruned.
     pub fn start_guess(&mut self, shard: &mut Services) {
         let guess = shard.stamps.guess().max(shard.known_issued());
-        self.guess = Some(guess);
+        self.snapshots.set_guess(guess);
         self.reply(shard, Ok(Reply::Guess(guess)));
-    }
-
-    pub fn start_read_latest(&mut self, shard: &mut Services, row: RowKey) {
-        self.start_reading(shard, Request::ReadLatest(row));
     }
 
     pub fn start_glimpse(&mut self, shard: &mut Services, rows: Vec<RowKey>) {
         shard.metrics.glimpses += rows.len() as u64;
-        self.start_reading(shard, Request::Glimpse(rows));
+        self.read(shard, Request::Glimpse(rows), None);
     }
 
-    pub fn start_reading(&mut self, shard: &mut Services, request: Request) {
-        self.read(shard, request, None);
-    }
-
-    fn read(&mut self, shard: &mut Services, request: Request, own_snapshot: Option<Timestamp>) {
+    pub fn read(
+        &mut self,
+        shard: &mut Services,
+        request: Request,
+        own_snapshot: Option<Timestamp>,
+    ) {
         let count = keys_of(&request).len();
         if count == 0 {
             return self.reply(shard, Ok(Reply::Rows(Vec::new())));
         }
         let mut reading = Reading {
             is_bulk: self.is_bulk(),
-            first: self.take_tickets(count),
+            first: self.tickets.take(count),
             rows: vec![None; count],
             outstanding: count,
             large: BTreeMap::new(),
@@ -261,93 +260,104 @@ impl Transaction {
 
     fn finish_reading(&mut self, shard: &mut Services, mut reading: Reading) {
         self.reply(shard, Ok(Reply::Rows(std::mem::take(&mut reading.rows))));
-        reading.give_up(self);
+        reading.give_up(&mut self.snapshots);
     }
+}
 
-    pub fn start_scan(&mut self, shard: &mut Services, scan: Scan) {
-        if scan.range.is_empty() {
-            return self.reply(shard, Ok(Reply::Scanned { rows: RowBatch::default(), rest: None }));
+impl ScanPace {
+    /// All that was read beyond an unfinished part is wasted. So the routes that misled the scan are
+    /// dropped, and it goes on no wider than twice what was of use.
+    ///
+    /// If only the last part is unfinished, nothing is wasted. But where routes take a thousand new
+    /// leaves for one, every request would end so, after a single leaf.
+    fn adjust(&mut self, shard: &mut Services, scanning: &Scanning) {
+        let Scanning { scan, parts, .. } = scanning;
+        match parts.iter().position(|part| part.rest.is_some()) {
+            Some(index) if index + 1 < parts.len() => {
+                shard.cache.doubt_routes(scan.tree, &parts[index].range.start);
+                *self = ScanPace { width: 2 * (index + 1), short_in_a_row: 0 };
+                return;
+            }
+            Some(last) if scan.wanted_rows >= 2 * TYPICAL_ROWS_PER_PAGE => {
+                self.short_in_a_row = (self.short_in_a_row + 1) % SHORT_SCANS_TO_DOUBT;
+                if self.short_in_a_row == 0 {
+                    shard.cache.doubt_routes(scan.tree, &parts[last].range.start);
+                }
+            }
+            _ => self.short_in_a_row = 0,
         }
+        self.width = self.width.saturating_mul(2);
+    }
+}
+
+impl Scanning {
+    /// For a range that is not empty.
+    pub fn start(
+        shard: &mut Services,
+        tickets: &mut Tickets,
+        pace: &ScanPace,
+        scan: Scan,
+        is_bulk: bool,
+    ) -> Scanning {
         shard.fresh_rows.send_if(&mut shard.cache, |it| {
             it.key.tree == scan.tree && scan.range.contains(&it.key.key)
         });
         let most = if scan.program.is_some() { MAX_PAGES_PER_PROGRAM } else { MAX_PAGES_PER_SCAN };
-        let mut ranges =
-            match most.min(self.scan_pace.width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
-                ..=1 => Vec::new(),
-                pages => shard.cache.leaves(scan.tree, &scan.range, scan.reverse, pages),
-            };
+        let mut ranges = match most.min(pace.width).min(scan.wanted_rows / TYPICAL_ROWS_PER_PAGE) {
+            ..=1 => Vec::new(),
+            pages => shard.cache.leaves(scan.tree, &scan.range, scan.reverse, pages),
+        };
         if ranges.is_empty() {
             ranges.push(scan.range.clone());
         }
         let part = |range| Part { range, rows: RowBatch::default(), rest: None, pages: 0 };
         let scanning = Scanning {
             scan,
-            is_bulk: ranges.len() > MAX_PAGES_PER_LOOKUP || self.is_bulk(),
-            first: self.take_tickets(ranges.len()),
+            is_bulk: ranges.len() > MAX_PAGES_PER_LOOKUP || is_bulk,
+            first: tickets.take(ranges.len()),
             outstanding: ranges.len(),
             parts: ranges.into_iter().map(part).collect(),
             bytes: 0,
         };
         for (index, part) in scanning.parts.iter().enumerate() {
-            scanning.scan_part(shard, self.id, index, part.range.clone());
+            scanning.scan_part(shard, tickets.owner, index, part.range.clone());
         }
-        self.work = Work::Scanning(scanning);
+        scanning
     }
 
-    pub fn handle_scanned(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
-        let Work::Scanning(scanning) = &mut self.work else { unreachable!() };
-        let Some(index) = index_of(scanning.first, ticket) else { return };
+    pub fn handle(
+        &mut self,
+        shard: &mut Services,
+        id: TransactionId,
+        pace: &mut ScanPace,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) -> Ending {
+        let index = index_of(self.first, ticket)?;
         let Outcome::Rows { rows, rest } = outcome else {
-            return self.interrupt(shard, error_of(&outcome));
+            return Some(Err(error_of(&outcome)));
         };
-        scanning.bytes += rows.size_bytes().max(EMPTY_PAGE_BYTES);
-        scanning.parts[index].rows.append(rows);
-        scanning.parts[index].pages += 1;
-        let has_room = scanning.bytes < MAX_SCAN_REPLY_BYTES
-            && scanning.parts[index].pages < MAX_PAGES_PER_PART;
+        self.bytes += rows.size_bytes().max(EMPTY_PAGE_BYTES);
+        self.parts[index].rows.append(rows);
+        self.parts[index].pages += 1;
+        let has_room =
+            self.bytes < MAX_SCAN_REPLY_BYTES && self.parts[index].pages < MAX_PAGES_PER_PART;
         // A part that spans more than one leaf is finished now, or the parts after it are wasted.
-        let is_followed = index + 1 < scanning.parts.len();
+        let is_followed = index + 1 < self.parts.len();
         match rest {
-            Some(rest) if is_followed && has_room && rest != scanning.parts[index].range => {
-                return scanning.scan_part(shard, self.id, index, rest);
+            Some(rest) if is_followed && has_room && rest != self.parts[index].range => {
+                self.scan_part(shard, id, index, rest);
+                return None;
             }
-            rest => scanning.parts[index].rest = rest,
+            rest => self.parts[index].rest = rest,
         }
-        scanning.outstanding -= 1;
-        if scanning.outstanding == 0 {
-            let Work::Scanning(scanning) = std::mem::take(&mut self.work) else { unreachable!() };
-            self.adjust_scan_width(shard, &scanning);
-            self.reply(shard, Ok(scanning.into_reply()));
-        }
+        self.outstanding -= 1;
+        (self.outstanding == 0).then(|| {
+            pace.adjust(shard, self);
+            Ok(self.take_reply())
+        })
     }
 
-    /// All that was read beyond an unfinished part is wasted. So the routes that misled the scan are
-    /// dropped, and it goes on no wider than twice what was of use.
-    ///
-    /// If only the last part is unfinished, nothing is wasted. But where routes take a thousand new
-    /// leaves for one, every request would end so, after a single leaf.
-    fn adjust_scan_width(&mut self, shard: &mut Services, scanning: &Scanning) {
-        let (Scanning { scan, parts, .. }, pace) = (scanning, &mut self.scan_pace);
-        match parts.iter().position(|part| part.rest.is_some()) {
-            Some(index) if index + 1 < parts.len() => {
-                shard.cache.doubt_routes(scan.tree, &parts[index].range.start);
-                *pace = ScanPace { width: 2 * (index + 1), short_in_a_row: 0 };
-                return;
-            }
-            Some(last) if scan.wanted_rows >= 2 * TYPICAL_ROWS_PER_PAGE => {
-                pace.short_in_a_row = (pace.short_in_a_row + 1) % SHORT_SCANS_TO_DOUBT;
-                if pace.short_in_a_row == 0 {
-                    shard.cache.doubt_routes(scan.tree, &parts[last].range.start);
-                }
-            }
-            _ => pace.short_in_a_row = 0,
-        }
-        pace.width = pace.width.saturating_mul(2);
-    }
-}
-
-impl Scanning {
     fn scan_part(&self, shard: &mut Services, id: TransactionId, index: usize, range: KeyRange) {
         let Scan { tree, snapshot, is_guess, reverse, ref program, .. } = self.scan;
         let is_bulk = self.is_bulk;
@@ -366,11 +376,11 @@ impl Scanning {
         shard.cache.submit(id, ticket_at(self.first, index), tree, None, action);
     }
 
-    fn into_reply(self) -> Reply {
-        let Scan { range, reverse, .. } = self.scan;
+    fn take_reply(&mut self) -> Reply {
+        let (range, reverse) = (std::mem::take(&mut self.scan.range), self.scan.reverse);
         let mut rows = RowBatch::with_capacity(if self.parts.len() > 1 { self.bytes } else { 0 });
         let mut reached = None;
-        for part in self.parts {
+        for part in std::mem::take(&mut self.parts) {
             rows.append(part.rows);
             reached = match (part.rest.as_ref(), reverse) {
                 (Some(rest), false) => Some(rest.start.clone()),

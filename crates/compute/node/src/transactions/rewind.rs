@@ -6,7 +6,9 @@ use tidepool_protocol::{ReadSet, Reply, Request};
 
 use crate::services::Services;
 use crate::transactions::read::error_of;
-use crate::transactions::{Transaction, Work, index_of, ticket_at};
+use crate::transactions::snapshots::Snapshots;
+use crate::transactions::tickets::Tickets;
+use crate::transactions::{Ending, index_of, ticket_at};
 
 const MAX_PAGES_AT_ONCE: usize = 64;
 
@@ -39,6 +41,48 @@ pub fn validate(
 }
 
 impl Rewinding {
+    /// For one range or more.
+    pub fn start(
+        shard: &mut Services,
+        tickets: &mut Tickets,
+        snapshot: Timestamp,
+        reads: ReadSet,
+    ) -> Rewinding {
+        let first = tickets.take(reads.ranges.len());
+        let mut rewinding = Rewinding { snapshot, reads, first, outstanding: 0, rewound: snapshot };
+        for index in 0..rewinding.reads.ranges.len() {
+            rewinding.ask(shard, tickets.owner, index, rewinding.reads.ranges[index].1.clone());
+        }
+        rewinding
+    }
+
+    pub fn handle(
+        &mut self,
+        shard: &mut Services,
+        id: TransactionId,
+        snapshots: &mut Snapshots,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) -> Ending {
+        let index = index_of(self.first, ticket)?;
+        // No deletion that came after the read is forgotten while the guess is held.
+        let (change, rest) = match outcome {
+            Outcome::Unchanged { rest } => (None, rest),
+            Outcome::Changed { first, rest } => (first, rest),
+            other => return Some(Err(error_of(&other))),
+        };
+        let is_heeded = self.rewound == self.snapshot || !planted!(rewind_stops_at_any_change);
+        if let Some(change) = change.filter(|_| is_heeded) {
+            self.rewound = self.rewound.min(change.previous());
+        }
+        self.outstanding -= 1;
+        rest.into_iter().for_each(|rest| self.ask(shard, id, index, rest));
+        (self.outstanding == 0).then(|| {
+            snapshots.rewind(self.snapshot, self.rewound);
+            Ok(Reply::Snapshot(self.rewound))
+        })
+    }
+
     pub fn into_request(self) -> Request {
         Request::Rewind { snapshot: self.snapshot, reads: self.reads }
     }
@@ -47,47 +91,5 @@ impl Rewinding {
         let (ticket, tree) = (ticket_at(self.first, index), self.reads.ranges[index].0);
         self.outstanding +=
             validate(shard, (id, ticket), (tree, range), (self.reads.snapshot, self.snapshot));
-    }
-}
-
-impl Transaction {
-    pub fn start_rewind(&mut self, shard: &mut Services, snapshot: Timestamp, reads: ReadSet) {
-        let first = self.take_tickets(reads.ranges.len());
-        let mut rewinding = Rewinding { snapshot, reads, first, outstanding: 0, rewound: snapshot };
-        for index in 0..rewinding.reads.ranges.len() {
-            rewinding.ask(shard, self.id, index, rewinding.reads.ranges[index].1.clone());
-        }
-        self.work = Work::Rewinding(rewinding);
-        self.finish_rewind(shard);
-    }
-
-    pub fn handle_validated(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
-        let Work::Rewinding(rewinding) = &mut self.work else { unreachable!() };
-        let Some(index) = index_of(rewinding.first, ticket) else { return };
-        // No deletion that came after the read is forgotten while the guess is held.
-        let (change, rest) = match outcome {
-            Outcome::Unchanged { rest } => (None, rest),
-            Outcome::Changed { first, rest } => (first, rest),
-            other => return self.interrupt(shard, error_of(&other)),
-        };
-        let is_heeded =
-            rewinding.rewound == rewinding.snapshot || !planted!(rewind_stops_at_any_change);
-        if let Some(change) = change.filter(|_| is_heeded) {
-            rewinding.rewound = rewinding.rewound.min(change.previous());
-        }
-        rewinding.outstanding -= 1;
-        rest.into_iter().for_each(|rest| rewinding.ask(shard, self.id, index, rest));
-        self.finish_rewind(shard);
-    }
-
-    fn finish_rewind(&mut self, shard: &mut Services) {
-        let Work::Rewinding(Rewinding { snapshot, rewound, outstanding: 0, .. }) = self.work else {
-            return;
-        };
-        self.work = Work::Idle;
-        if let Some(held) = self.snapshots.iter_mut().rfind(|held| held.0 == snapshot) {
-            held.0 = rewound;
-        }
-        self.reply(shard, Ok(Reply::Snapshot(rewound)));
     }
 }

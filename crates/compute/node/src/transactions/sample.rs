@@ -6,7 +6,8 @@ use tidepool_protocol::{Reply, Request, SampledLeaf};
 
 use crate::services::Services;
 use crate::transactions::read::error_of;
-use crate::transactions::{Transaction, Work, index_of, ticket_at};
+use crate::transactions::tickets::Tickets;
+use crate::transactions::{Ending, index_of, ticket_at};
 
 pub struct Sampling {
     first: Ticket,
@@ -16,32 +17,29 @@ pub struct Sampling {
 }
 
 impl Sampling {
-    pub fn into_request(self) -> Request {
-        Request::Sample { tree: self.tree, leaves: self.count as u32 }
-    }
-}
-
-impl Transaction {
-    pub fn start_sample(&mut self, shard: &mut Services, tree: TreeId, count: usize) {
-        let first = self.take_tickets(count);
-        self.work = Work::Sampling(Sampling { first, count, tree, leaves: Vec::new() });
+    pub fn start(
+        shard: &mut Services,
+        tickets: &mut Tickets,
+        tree: TreeId,
+        count: usize,
+    ) -> Sampling {
+        let first = tickets.take(count);
         for index in 0..count {
             let fraction = (index as f64 + 0.5) / count as f64;
-            shard.cache.sample(self.id, ticket_at(first, index), tree, fraction);
+            shard.cache.sample(tickets.owner, ticket_at(first, index), tree, fraction);
         }
+        Sampling { first, count, tree, leaves: Vec::new() }
     }
 
-    pub fn handle_sampled(&mut self, shard: &mut Services, ticket: Ticket, outcome: Outcome) {
-        let Work::Sampling(sampling) = &mut self.work else { unreachable!() };
-        match outcome {
-            _ if index_of(sampling.first, ticket).is_none() => return,
-            Outcome::Sampled(leaf) => sampling.leaves.push(*leaf),
-            other => return self.interrupt(shard, error_of(&other)),
-        }
-        if sampling.leaves.len() == sampling.count {
-            let leaves = std::mem::take(&mut sampling.leaves);
-            self.work = Work::Idle;
-            self.reply(shard, Ok(Reply::Sampled(leaves)));
-        }
+    pub fn handle(&mut self, ticket: Ticket, outcome: Outcome) -> Ending {
+        index_of(self.first, ticket)?;
+        let Outcome::Sampled(leaf) = outcome else { return Some(Err(error_of(&outcome))) };
+        self.leaves.push(*leaf);
+        (self.leaves.len() == self.count)
+            .then(|| Ok(Reply::Sampled(std::mem::take(&mut self.leaves))))
+    }
+
+    pub fn into_request(self) -> Request {
+        Request::Sample { tree: self.tree, leaves: self.count as u32 }
     }
 }

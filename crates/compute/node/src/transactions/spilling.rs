@@ -13,7 +13,7 @@ use tidepool_protocol::intent::Step;
 use tidepool_protocol::{Commit, EngineError, Premise, Reply, Request, RowKey, Write};
 
 use super::commit::{Place, Stage};
-use super::held::Held;
+use super::held::HeldRows;
 use super::open::Transactions;
 use super::{Transaction, Work, ticket_at};
 use crate::services::Services;
@@ -30,11 +30,11 @@ impl Transactions {
         spiller: TransactionId,
         mut writes: Vec<Write>,
     ) -> Request {
-        let mut held = rustc_hash::FxHashMap::default();
+        let mut held = HeldRows::default();
         let principal =
             self.get_mut(spiller.number).filter(|it| it.id == spiller && it.failure.is_none());
         let failure = principal.is_none().then_some(EngineError::Recovery);
-        let (leader, writer) = principal.as_ref().and_then(|it| it.leader.zip(it.writer)).unzip();
+        let delegation = principal.as_ref().and_then(|it| it.role.leader().zip(it.role.writer()));
         if let Some(principal) = principal {
             held.reserve(writes.len().min(2 * principal.held.len()));
             let mut last = None;
@@ -43,21 +43,19 @@ impl Transactions {
                     // No one looks at it without its row's lock, so it just goes along with the row.
                     if let Some(location) = last {
                         write.claim = Premise::Held;
-                        held.insert(write.row.clone(), Held::at(location));
+                        held.add_claim(write.row.clone(), location);
                     }
                     continue;
                 }
                 principal.chains.leave(&write.row);
-                let lock = principal.held.remove_entry(&write.row);
-                last = lock.as_ref().map(|(_, lock)| lock.location);
-                held.extend(lock);
+                last = principal.held.move_to(&mut held, &write.row);
             }
         }
         if let Some(batch) = self.get_mut(batch).filter(|it| it.failure.is_none()) {
-            (batch.held, batch.failure, batch.leader) = (held, failure, leader);
-            (batch.companion, batch.writes_intents, batch.writer) = (Some(spiller), true, writer);
+            (batch.held, batch.failure) = (held, failure);
+            batch.role.become_batch(spiller, delegation);
         } else if let Some(principal) = self.get_mut(spiller.number) {
-            principal.held.extend(held);
+            principal.held.take_back(held);
         }
         Request::Commit(Commit { writes, ..Commit::default() })
     }
@@ -70,10 +68,10 @@ impl Transaction {
         rows: Vec<RowKey>,
         steps: Range<Step>,
     ) {
-        let Some(writer) = self.writer.filter(|_| !rows.is_empty()) else {
+        let Some(writer) = self.role.writer().filter(|_| !rows.is_empty()) else {
             return self.reply(shard, Ok(Reply::Unlocked));
         };
-        let first = self.take_tickets(rows.len());
+        let first = self.tickets.take(rows.len());
         self.work = Work::Unlocking { first, outstanding: rows.len() };
         for (index, RowKey { tree, key }) in rows.into_iter().enumerate() {
             let withdraw = Action::Withdraw { key, writer, steps: steps.clone() };
@@ -84,12 +82,13 @@ impl Transaction {
     /// For a batch that has failed. The locks that it has taken over are still in its writer's name.
     pub(super) fn release_for_principal(&self, shard: &mut Services) {
         let Some(principal) = self
+            .role
             .principal()
-            .filter(|_| self.writes_intents && !planted!(intent_failed_batch_keeps_locks))
+            .filter(|_| self.role.is_batch() && !planted!(intent_failed_batch_keeps_locks))
         else {
             return;
         };
-        for (row, held) in &self.held {
+        for (row, held) in self.held.iter() {
             let release = Action::Release { key: row.key.clone(), locks: Locks::All };
             shard.cache.submit(principal, Ticket::NONE, row.tree, Some(held.location), release);
         }
@@ -97,8 +96,9 @@ impl Transaction {
 
     /// For a commit that is durable. Sends its intents off, with one operation for each leaf, and keeps its other writes.
     pub(super) fn install_intents(&mut self, shard: &mut Services) {
-        let (id, principal, count) = (self.id, self.principal(), self.committing().writes.len());
-        let first = self.take_tickets(count);
+        let (id, principal, count) =
+            (self.id, self.role.principal(), self.committing().writes.len());
+        let first = self.tickets.take(count);
         let Work::Committing(committing) = &mut self.work else { unreachable!() };
         let mut writes = std::mem::take(&mut committing.writes).into_iter();
         let mut leaves = Vec::<(_, Location, Vec<_>)>::new();
@@ -133,7 +133,7 @@ impl Transaction {
                 intents,
                 timestamp: committing.timestamp,
                 principal,
-                leader: self.leader,
+                leader: self.role.leader(),
                 has_strayed: false,
             };
             shard.cache.submit(id, ticket_at(first, index), tree, Some(location), intend);

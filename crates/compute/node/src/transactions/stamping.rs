@@ -7,11 +7,15 @@ use tidepool_base::{Epoch, Shortcut, Timestamp, planted};
 use tidepool_cache::Ticket;
 
 use crate::services::Services;
+use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 
 /// A commit's early timestamp, for as long as it may still be used.
+#[derive(Default)]
+pub struct EarlyStamp(Option<Early>);
+
 #[derive(Clone, Copy)]
-pub struct Early {
+struct Early {
     /// Which of its transaction's commits asked for it.
     ticket: Ticket,
     /// No answer comes in a later one.
@@ -21,15 +25,15 @@ pub struct Early {
     floor: Timestamp,
 }
 
-impl Transaction {
-    pub fn want_early(&mut self, shard: &mut Services) {
+impl EarlyStamp {
+    pub fn ask(&mut self, shard: &mut Services, tickets: &mut Tickets) {
         if !Shortcut::EarlyTimestamps.is_on() || !shard.stamps.early_luck.is_worth_asking() {
             return;
         }
-        let ticket = self.take_tickets(1);
+        let ticket = tickets.take(1);
         let era = shard.standing.view.era;
-        self.early = Some(Early { ticket, era, timestamp: None, floor: Timestamp::ZERO });
-        shard.stamps.want_commit(self.id.number, ticket);
+        self.0 = Some(Early { ticket, era, timestamp: None, floor: Timestamp::ZERO });
+        shard.stamps.want_commit(tickets.owner.number, ticket);
     }
 
     /// Takes in the floor of an answer. With none, no early timestamp will do.
@@ -37,44 +41,66 @@ impl Transaction {
         let raise =
             |(early, floor): (Early, Timestamp)| Early { floor: early.floor.max(floor), ..early };
         let floor = if planted!(early_ignores_floor) { Some(Timestamp::ZERO) } else { floor };
-        self.early = self.early.zip(floor).map(raise);
+        self.0 = self.0.zip(floor).map(raise);
     }
 
     /// An early timestamp holds the watermark back like any other. So it is given up if it is at or
     /// below `stale`, since its commit may be waiting for a lock.
-    pub fn review_early_timestamp(&mut self, stale: Timestamp) -> Option<Timestamp> {
-        self.early.take_if(|early| early.timestamp.is_some_and(|it| it <= stale));
-        self.early?.timestamp
+    pub fn review(&mut self, stale: Timestamp) -> Option<Timestamp> {
+        self.0.take_if(|early| early.timestamp.is_some_and(|it| it <= stale));
+        self.0?.timestamp
     }
 
-    /// For a commit that holds all its locks.
-    pub fn stamp(&mut self, shard: &mut Services) {
+    pub fn is_asked_for(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn give_up(&mut self) {
+        self.0 = None;
+    }
+
+    /// Says whether it was waiting for this one.
+    fn note_answer(&mut self, ticket: Ticket, stamp: Timestamp) -> bool {
+        let early = self.0.as_mut().filter(|early| early.ticket == ticket);
+        early.map(|early| early.timestamp = Some(stamp)).is_some()
+    }
+
+    /// For a commit that holds all its locks. With `None`, a timestamp is on its way.
+    fn use_or_replace(&mut self, shard: &mut Services, number: u64) -> Option<Timestamp> {
         let era = shard.standing.view.era;
-        assert!(self.early.is_none_or(|it| it.era == era), "an early timestamp outlived its era");
-        match self.early {
-            Some(Early { timestamp: None, .. }) => {}
+        assert!(self.0.is_none_or(|it| it.era == era), "an early timestamp outlived its era");
+        match self.0 {
+            Some(Early { timestamp: None, .. }) => None,
             Some(Early { timestamp: Some(timestamp), floor, .. }) if timestamp > floor => {
-                self.early = None;
+                self.give_up();
                 shard.metrics.early_commits += 1;
                 shard.stamps.early_luck.note_kept();
-                self.handle_commit_stamp(shard, timestamp);
+                Some(timestamp)
             }
             _ => {
-                self.early = None;
-                shard.stamps.want_commit(self.id.number, Ticket::NONE);
+                self.give_up();
+                shard.stamps.want_commit(number, Ticket::NONE);
+                None
             }
+        }
+    }
+}
+
+impl Transaction {
+    /// For a commit that holds all its locks.
+    pub fn stamp(&mut self, shard: &mut Services) {
+        if let Some(timestamp) = self.early_stamp.use_or_replace(shard, self.id.number) {
+            self.handle_commit_stamp(shard, timestamp);
         }
     }
 
     pub fn handle_stamp(&mut self, shard: &mut Services, ticket: Ticket, stamp: Timestamp) {
         if ticket == Ticket::NONE {
-            return self.handle_commit_stamp(shard, stamp);
-        }
-        if let Some(early) = self.early.as_mut().filter(|early| early.ticket == ticket) {
-            early.timestamp = Some(stamp);
-            if matches!(self.work, Work::Committing(_)) {
-                self.stamp(shard);
-            }
+            self.handle_commit_stamp(shard, stamp);
+        } else if self.early_stamp.note_answer(ticket, stamp)
+            && matches!(self.work, Work::Committing(_))
+        {
+            self.stamp(shard);
         }
     }
 }

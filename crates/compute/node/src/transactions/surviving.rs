@@ -17,18 +17,20 @@ impl Transaction {
         for row in self.chains.enter_era() {
             self.held.remove(&row);
         }
-        self.early = self.early.filter(|_| planted!(survivor_keeps_early_timestamp));
-        (self.in_demand, self.drawn) = (Vec::new(), None);
-        self.carry_handover_into_era(shard);
+        if !planted!(survivor_keeps_early_timestamp) {
+            self.early_stamp.give_up();
+        }
+        self.drawn = None;
+        self.handover.enter_era(shard, self.id.number);
         if planted!(survivor_forgets_snapshots) {
-            self.snapshots.clear();
+            self.snapshots.release_taken();
         }
         match std::mem::take(&mut self.work) {
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {
                 return self.hand_commit_to_replay(shard, committing);
             }
             // Its locks may lie beside its leader's, and so could not be taken again.
-            _ if self.leader.is_some() => {
+            _ if self.role.leader().is_some() => {
                 self.held.clear();
                 return self.fail(shard, EngineError::Recovery);
             }
@@ -37,7 +39,11 @@ impl Transaction {
             work => self.put_aside(shard, work),
         }
         if !planted!(survivor_forgets_table_locks) {
-            self.tell_of_table_locks(shard, &Vec::from_iter(shard.standing.view.shards()));
+            self.tables.tell_of_closed(
+                shard,
+                self.id.number,
+                &Vec::from_iter(shard.standing.view.shards()),
+            );
         }
     }
 
@@ -56,7 +62,7 @@ impl Transaction {
             }
             Work::Drawing(call) => call.into_request(),
             Work::DrawingKey(drawing) => drawing.into_request(),
-            Work::Reading(reading) => reading.into_request(self),
+            Work::Reading(reading) => reading.into_request(&mut self.snapshots),
             Work::Scanning(scanning) => Request::Scan(scanning.scan),
             Work::Rewinding(rewinding) => rewinding.into_request(),
             Work::Sampling(sampling) => sampling.into_request(),
@@ -64,7 +70,7 @@ impl Transaction {
             Work::Entering { table_lock, .. } => {
                 Request::TableLock { table_lock, mode: TableLockMode::Shared, wait: true }
             }
-            Work::Closing(closing) => closing.into_request(self),
+            Work::Closing(closing) => closing.into_request(&mut self.tables, &mut self.held),
         };
         self.work = Work::Parked(request);
     }

@@ -2,6 +2,7 @@
 //! it on every shard.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidepool_base::control::Member;
 use tidepool_base::{Epoch, Incarnation, TransactionId, planted};
 use tidepool_cache::{Action, Locks, Ticket};
@@ -14,8 +15,122 @@ use crate::services::Services;
 use crate::table_locks::TableLocks;
 use crate::transactions::acquire::{Item, Purpose};
 use crate::transactions::commit::Stage;
+use crate::transactions::held::HeldRows;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Message, TableLockMessage};
+
+#[derive(Default)]
+pub struct HeldTables {
+    entered: SmallVec<[TableLock; 4]>,
+    /// Also one that it is still closing.
+    closed: Vec<TableLock>,
+    /// See [`Request::Intend`].
+    intention: Option<Box<Intention>>,
+}
+
+impl HeldTables {
+    pub fn is_inside(&self, table_lock: TableLock) -> bool {
+        self.entered.contains(&table_lock)
+    }
+
+    pub fn closed(&self) -> &[TableLock] {
+        &self.closed
+    }
+
+    pub fn has_closed_any(&self) -> bool {
+        !self.closed.is_empty()
+    }
+
+    /// Those of a prepared transaction.
+    pub fn adopt_closed(&mut self, closed: &[TableLock]) {
+        self.closed.extend(closed);
+    }
+
+    /// For a commit of an earlier era, whose table locks opened with the new one.
+    pub fn forget_entered(&mut self) {
+        self.entered.clear();
+    }
+
+    /// The same.
+    pub fn forget_closed(&mut self) {
+        self.closed.clear();
+    }
+
+    pub fn intend(&mut self, wanted: Vec<(TableLock, TableLockMode)>) {
+        let entered = self.entered.iter().map(|&it| (it, TableLockMode::Shared));
+        let held = entered.chain(self.closed.iter().map(|&it| (it, TableLockMode::Exclusive)));
+        self.intention = Some(Box::new(Intention { wanted, kept: Some(held.collect()) }));
+    }
+
+    /// For one that waits for this table lock.
+    fn intention_in(&self, awaited: (TableLock, TableLockMode)) -> Intention {
+        let is_closer = awaited.1 == TableLockMode::Exclusive;
+        let stated =
+            self.intention.as_deref().filter(|it| is_closer && it.wanted.contains(&awaited));
+        stated.cloned().unwrap_or_else(|| Intention { wanted: vec![awaited], kept: None })
+    }
+
+    /// Returns whether it is inside.
+    pub fn enter(
+        &mut self,
+        table_locks: &TableLocks,
+        id: TransactionId,
+        table_lock: TableLock,
+    ) -> bool {
+        if !self.entered.contains(&table_lock) {
+            if table_locks.keeps_out(table_lock, id) && !self.closed.contains(&table_lock) {
+                return false;
+            }
+            self.entered.push(table_lock);
+        }
+        true
+    }
+
+    /// One table lock, or all.
+    pub fn leave(&mut self, shard: &mut Services, number: u64, table_lock: Option<TableLock>) {
+        self.entered.retain(|entered| table_lock.is_some_and(|left| *entered != left));
+        release_closers(shard, number, table_lock);
+    }
+
+    fn reopen(&mut self, shard: &mut Services, closer: u64, table_lock: TableLock) {
+        self.closed.retain(|&closed| closed != table_lock);
+        let open =
+            TableLockMessage::Open { closer, table_lock: Some(table_lock), wants_answer: false };
+        shard.broadcast(Message::TableLock(open));
+    }
+
+    pub fn reopen_all(&mut self, shard: &mut Services, closer: u64, wants_answer: bool) {
+        if !std::mem::take(&mut self.closed).is_empty() {
+            let open = TableLockMessage::Open { closer, table_lock: None, wants_answer };
+            shard.broadcast(Message::TableLock(open));
+        }
+    }
+
+    /// Tells shards that don't know which table locks it has closed, or no longer do.
+    pub fn tell_of_closed(&self, shard: &mut Services, closer: u64, shards: &[Incarnation]) {
+        let ticket = Ticket::NONE;
+        for &to in shards {
+            for &table_lock in &self.closed {
+                let close = TableLockMessage::Close {
+                    table_lock,
+                    closer,
+                    ticket,
+                    wait: true,
+                    admitted: None,
+                };
+                shard.send(to, Message::TableLock(close));
+            }
+        }
+    }
+}
+
+/// Those of one table lock, or of all, need not wait for this transaction any more.
+pub fn release_closers(shard: &mut Services, number: u64, table_lock: Option<TableLock>) {
+    for (closer, ticket) in shard.table_locks.leave(number, table_lock) {
+        let closed = TableLockMessage::Closed { closer: closer.number, ticket, is_empty: true };
+        shard.send(closer.node, Message::TableLock(closed));
+    }
+}
 
 /// A transaction's wait for all nodes to answer its `Close`.
 pub struct Closing {
@@ -51,13 +166,13 @@ impl Closing {
     }
 
     /// For a new era, in which it starts from the beginning.
-    pub fn into_request(self, transaction: &mut Transaction) -> Request {
+    pub fn into_request(self, tables: &mut HeldTables, held: &mut HeldRows) -> Request {
         let Closing { table_lock, wait, grant, .. } = self;
         if grant.is_none() {
             return Request::TableLock { table_lock, mode: TableLockMode::Outwait, wait };
         }
-        transaction.closed.retain(|&closed| closed != table_lock);
-        transaction.held.remove(&table_lock.row());
+        tables.closed.retain(|&closed| closed != table_lock);
+        held.remove(&table_lock.row());
         Request::TableLock { table_lock, mode: TableLockMode::Exclusive, wait }
     }
 }
@@ -77,9 +192,9 @@ impl Transaction {
     pub fn table_lock_use(&self) -> TableLockUse {
         TableLockUse {
             transaction: self.id,
-            companion: self.companion,
-            entered: self.entered.to_vec(),
-            closed: self.closed.clone(),
+            companion: self.role.companion(),
+            entered: self.tables.entered.to_vec(),
+            closed: self.tables.closed.clone(),
             awaited: match self.work {
                 Work::Entering { table_lock, .. } | Work::Closing(Closing { table_lock, .. }) => {
                     Some(table_lock)
@@ -87,13 +202,6 @@ impl Transaction {
                 _ => None,
             },
         }
-    }
-
-    pub fn intend(&mut self, shard: &mut Services, wanted: Vec<(TableLock, TableLockMode)>) {
-        let entered = self.entered.iter().map(|&it| (it, TableLockMode::Shared));
-        let held = entered.chain(self.closed.iter().map(|&it| (it, TableLockMode::Exclusive)));
-        self.intention = Some(Box::new(Intention { wanted, kept: Some(held.collect()) }));
-        self.reply(shard, Ok(Reply::Noted));
     }
 
     /// If it is waiting for a table lock.
@@ -104,27 +212,13 @@ impl Transaction {
             Work::Acquiring(it) => (it.table_lock()?, TableLockMode::Exclusive),
             _ => return None,
         };
-        let is_closer = awaited.1 == TableLockMode::Exclusive;
-        let stated =
-            self.intention.as_deref().filter(|it| is_closer && it.wanted.contains(&awaited));
-        Some(stated.cloned().unwrap_or_else(|| Intention { wanted: vec![awaited], kept: None }))
-    }
-
-    /// Returns whether it is inside.
-    pub fn enter(&mut self, table_locks: &TableLocks, table_lock: TableLock) -> bool {
-        if !self.entered.contains(&table_lock) {
-            if table_locks.keeps_out(table_lock, self.id) && !self.closed.contains(&table_lock) {
-                return false;
-            }
-            self.entered.push(table_lock);
-        }
-        true
+        Some(self.tables.intention_in(awaited))
     }
 
     /// For a transaction that may be waiting for a table lock that has just opened.
     pub fn retry_entering(&mut self, shard: &mut Services) {
         if let Work::Entering { table_lock, .. } = self.work
-            && self.enter(&shard.table_locks, table_lock)
+            && self.tables.enter(&shard.table_locks, self.id, table_lock)
         {
             self.work = Work::Idle;
             self.reply(shard, Ok(Reply::Entered(shard.table_locks.schema_version)));
@@ -134,7 +228,7 @@ impl Transaction {
     /// For one that a closer has admitted, which is about to count those inside again.
     pub fn go_ahead(&mut self, shard: &mut Services, opened: TableLock) {
         if matches!(self.work, Work::Entering { table_lock, .. } if table_lock == opened) {
-            self.entered.push(opened);
+            self.tables.entered.push(opened);
             self.retry_entering(shard);
         }
     }
@@ -145,7 +239,7 @@ impl Transaction {
         let Work::Closing(closing @ Closing { grant: Some(_), .. }) = &self.work else { return };
         if (closing.first_ticket.0..=closing.ticket.0).contains(&ticket.0) {
             let Closing { table_lock, first_ticket, grant, wait, .. } = *closing;
-            let (closer, ticket, admitted) = (self.id.number, self.take_tickets(1), Some(waiter));
+            let (closer, ticket, admitted) = (self.id.number, self.tickets.take(1), Some(waiter));
             let close = TableLockMessage::Close { table_lock, closer, ticket, wait, admitted };
             shard.broadcast(Message::TableLock(close));
             let awaited = shard.standing.view.shards().collect();
@@ -170,17 +264,19 @@ impl Transaction {
         wait: bool,
     ) {
         let is_held = match mode {
-            TableLockMode::Shared => self.enter(&shard.table_locks, table_lock),
-            TableLockMode::Exclusive | TableLockMode::Outwait => self.closed.contains(&table_lock),
+            TableLockMode::Shared => self.tables.enter(&shard.table_locks, self.id, table_lock),
+            TableLockMode::Exclusive | TableLockMode::Outwait => {
+                self.tables.closed.contains(&table_lock)
+            }
         };
         match mode {
             _ if is_held => self.reply(shard, Ok(Reply::Entered(shard.table_locks.schema_version))),
             TableLockMode::Shared if !wait => self.reply(shard, Err(EngineError::WouldWait)),
             TableLockMode::Shared => {
-                self.work = Work::Entering { table_lock, ticket: self.take_tickets(1) };
+                self.work = Work::Entering { table_lock, ticket: self.tickets.take(1) };
             }
             TableLockMode::Outwait => {
-                let (closer, ticket) = (self.id.number, self.take_tickets(1));
+                let (closer, ticket) = (self.id.number, self.tickets.take(1));
                 let outwait = TableLockMessage::Outwait { table_lock, closer, ticket };
                 shard.broadcast(Message::TableLock(outwait));
                 let (awaited, first_ticket) = (shard.standing.view.shards().collect(), ticket);
@@ -210,8 +306,8 @@ impl Transaction {
         grant: Ticket,
         wait: bool,
     ) {
-        let ticket = self.take_tickets(1);
-        self.closed.push(table_lock);
+        let ticket = self.tickets.take(1);
+        self.tables.closed.push(table_lock);
         let is_slower = |it: &&Member| it.is_demoted() && !shard.standing.is_demoted;
         let slower = || shard.standing.view.members.iter().filter(is_slower);
         let mut closing = Closing {
@@ -249,11 +345,8 @@ impl Transaction {
     }
 
     pub fn give_up_closing(&mut self, shard: &mut Services, closing: &Closing) {
-        let (closer, table_lock) = (self.id.number, closing.table_lock);
-        self.closed.retain(|&closed| closed != table_lock);
-        let open =
-            TableLockMessage::Open { closer, table_lock: Some(table_lock), wants_answer: false };
-        shard.broadcast(Message::TableLock(open));
+        let table_lock = closing.table_lock;
+        self.tables.reopen(shard, self.id.number, table_lock);
         let Some(grant) = closing.grant else { return };
         // Naming the grant keeps this from releasing a later one.
         let (row, locks) = (table_lock.row(), Locks::One(grant));
@@ -263,11 +356,8 @@ impl Transaction {
     }
 
     pub fn reopen_table_lock(&mut self, shard: &mut Services, table_lock: TableLock) {
-        self.closed.retain(|&closed| closed != table_lock);
-        let (closer, row, table_lock) = (self.id.number, table_lock.row(), Some(table_lock));
-        let open = TableLockMessage::Open { closer, table_lock, wants_answer: false };
-        shard.broadcast(Message::TableLock(open));
-        self.start_unlock(shard, [(row, Locks::All)].into_iter());
+        self.tables.reopen(shard, self.id.number, table_lock);
+        self.start_unlock(shard, [(table_lock.row(), Locks::All)].into_iter());
     }
 
     /// See [`Stage::Announcing`].
@@ -278,33 +368,6 @@ impl Transaction {
         committing.awaited = shard.standing.view.shards().collect();
         let redefinition = std::mem::take(&mut committing.redefinition);
         shard.broadcast(Message::TableLock(TableLockMessage::Announce { closer, redefinition }));
-    }
-
-    pub fn reopen_table_locks(&mut self, shard: &mut Services, wants_answer: bool) {
-        if !std::mem::take(&mut self.closed).is_empty() {
-            let closer = self.id.number;
-            let open = TableLockMessage::Open { closer, table_lock: None, wants_answer };
-            shard.broadcast(Message::TableLock(open));
-        }
-    }
-
-    pub fn leave_table_lock(&mut self, shard: &mut Services, table_lock: TableLock) {
-        self.entered.retain(|entered| *entered != table_lock);
-        self.release_closers(shard, Some(table_lock));
-        self.reply(shard, Ok(Reply::Unlocked));
-    }
-
-    pub fn leave_table_locks(&mut self, shard: &mut Services) {
-        self.entered.clear();
-        self.release_closers(shard, None);
-    }
-
-    /// Those of one table lock, or of all, need not wait for it any more.
-    pub fn release_closers(&self, shard: &mut Services, table_lock: Option<TableLock>) {
-        for (closer, ticket) in shard.table_locks.leave(self.id.number, table_lock) {
-            let closed = TableLockMessage::Closed { closer: closer.number, ticket, is_empty: true };
-            shard.send(closer.node, Message::TableLock(closed));
-        }
     }
 
     /// Strikes nodes off the list of those whose answers to `Close` or `Open` are awaited.
@@ -350,32 +413,15 @@ impl Transaction {
             }
             Work::Committing(it) if it.stage == Stage::Reopening => true,
             Work::Closing(_) => true,
-            _ => !self.closed.is_empty(),
+            _ => self.tables.has_closed_any(),
         }
     }
 
     /// For a new epoch of the same era. A shard that joins hears of the closed table locks before this
     /// shard's holdings, and so before it opens.
     pub fn update_table_locks(&mut self, shard: &mut Services, joined: &[Incarnation]) {
-        self.tell_of_table_locks(shard, joined);
+        self.tables.tell_of_closed(shard, self.id.number, joined);
         let members: Vec<_> = shard.standing.view.shards().collect();
         self.stop_awaiting(shard, |it| !members.contains(&it));
-    }
-
-    /// Tells shards that don't know which table locks it has closed, or no longer do.
-    pub fn tell_of_table_locks(&self, shard: &mut Services, shards: &[Incarnation]) {
-        let (closer, ticket) = (self.id.number, Ticket::NONE);
-        for &to in shards {
-            for &table_lock in &self.closed {
-                let close = TableLockMessage::Close {
-                    table_lock,
-                    closer,
-                    ticket,
-                    wait: true,
-                    admitted: None,
-                };
-                shard.send(to, Message::TableLock(close));
-            }
-        }
     }
 }

@@ -21,10 +21,10 @@ impl Transaction {
         let is_plain = commit.reads.is_none()
             && !commit.is_history
             // To redeem its locks would recall the waiver, and so wait for its own installs.
-            && self.two_phase.is_none()
-            && self.closed.is_empty()
-            && self.writer.is_none()
-            && !self.writes_intents;
+            && !self.phase.is_due()
+            && !self.tables.has_closed_any()
+            && self.role.writer().is_none()
+            && !self.role.is_batch();
         if !is_plain || claims.len() > MOST_WAIVED_CLAIMS || !shard.traffic.favours_waivers() {
             return;
         }
