@@ -55,7 +55,7 @@ Much of that is the network, whose round trip grows from 1.3 ms to 6.5 under loa
 carried 150,000 a second with a typical wait of 12 ms and a p99 of 30. So these machines can't show a p99 of 20 ms, and **tidepool's mean wait is over four times that program's typical one.**
 Locks and the commit before its log are three quarters of it, in 8 remote operations. A transfer waits for the slowest of their owners.
 
-**The last nodes were on slow machines,** and were demoted for it: five nodes, nine times in that minute. Only 42% of the commits got their timestamp beside their claims, and in about half of the seconds almost none did.
+**The last nodes were on slow machines,** and were demoted for it: five nodes, nine times in that minute. Only 42% of the commits got their timestamp beside their claims, and in two fifths of the seconds almost none did.
 
 **With 24,000 connections the rate swings between 29,000 and 260,000 a second, and the deepest dips are ours.** In seconds 9 to 11, 36 to 38 and 46 to 49, a transfer came to 1.6 to 11.6 retired leaves (`page_detours`), against almost none at other times.
 No machine's stolen time follows the rate. My guess is that leaves of the history's tail, split off ahead, are retired as empty before their rows come. Shallower dips, as in second 21, are not explained.
@@ -65,4 +65,4 @@ The busiest fee row is in 2.2% of the transfers. While it is held for a round tr
 
 **The audit** reads 45 million rows in 2.7 s, which is far from its limit, but too short to matter.
 
-So the next gains are in how nodes coordinate: fewer trips in a row for an ordered id, no retiring of the tail's leaves, and increments that overlap in open transactions. Less CPU would not raise these rates.
+So the next gains are in how nodes coordinate: fewer trips in a row for an ordered id, no retiring of the tail's leaves, and increments that overlap in open transactions. Less CPU would probably do little for these rates.
