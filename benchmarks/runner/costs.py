@@ -17,6 +17,7 @@ from .threads import ThreadMeter
 
 TICK_US = 1e6 / os.sysconf("SC_CLK_TCK")
 SYSTEM_CALL_SECONDS = 1
+PERF_EVENTS = {"system_calls": "raw_syscalls:sys_enter", "instructions": "instructions:u"}
 # What a slow second is most often due to.
 SUSPECTS = {
     "machine idle_us": "idle_us",
@@ -114,7 +115,10 @@ class Meter:
 
 
 class SystemCalls:
-    """Counts them with perf, where that is allowed. It slows every call, so it gets a second of its own."""
+    """Counts them with perf, where that is allowed. It slows every call, so it gets a second of its own.
+
+    Instructions in user mode are counted beside them, where the processor's counters are within reach.
+    """
 
     def __init__(self, server: Server, is_wanted: bool) -> None:
         self.counts: dict[str, tuple[float, float, float]] = {}
@@ -125,19 +129,20 @@ class SystemCalls:
         families = processes.families([pid for _, pid in roots])
         for role, root in roots:
             pids[role] += [str(pid) for pid in families[root] if not processes.has_ended(pid)]
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(self.count, pids.keys(), pids.values()))
+        wanted = [(f"{role} {name}", event, its) for role, its in pids.items() for name, event in PERF_EVENTS.items()]
+        with ThreadPoolExecutor(max(1, len(wanted))) as pool:
+            list(pool.map(lambda it: self.count(*it), wanted))
 
-    def count(self, role: str, pids: list[str]) -> None:
+    def count(self, cost: str, event: str, pids: list[str]) -> None:
         clock = f"date +%s.%N; sleep {SYSTEM_CALL_SECONDS}; date +%s.%N"
-        command = ["perf", "stat", "-x,", "-e", "raw_syscalls:sys_enter", "-p", ",".join(pids), "sh", "-c", clock]
+        command = ["perf", "stat", "-x,", "-e", event, "-p", ",".join(pids), "sh", "-c", clock]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         calls = done.stderr.partition(",")[0]
         if calls.isdigit():
             began, ended = map(float, done.stdout.split())
-            self.counts[role] = int(calls), began, ended
+            self.counts[cost] = int(calls), began, ended
 
     def charge(self, step: Step, transactions_between: Callable[[float, float], float]) -> None:
-        for role, (calls, began, ended) in self.counts.items():
+        for cost, (calls, began, ended) in self.counts.items():
             if transactions := transactions_between(began, ended):
-                step.costs[f"{role} system_calls"] = round(calls / transactions, 2)
+                step.costs[cost] = round(calls / transactions, 2)

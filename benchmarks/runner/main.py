@@ -10,11 +10,10 @@ It exits with 1 if a client or an audit fails. benchmarks/README.md has the sett
 import argparse
 import os
 import resource
-import signal
 import sys
 from pathlib import Path
 
-from . import cases, docs, faults, network, pictures, results, servers, session, tables
+from . import cases, docs, faults, network, pictures, processes, results, servers, session, tables
 from .cases import BenchmarkError
 from .results import Result
 
@@ -43,6 +42,7 @@ def parse() -> argparse.Namespace:
     add("--dir", type=Path, default=Path("/var/tmp"), help="a directory on the disk to measure (default: /var/tmp)")
     add = parser.add_argument_group("output").add_argument
     add("--no-system-calls", dest="system_calls", action="store_false", help="spare the second that counts them")
+    add("--instructions", action="store_true", help="count the nodes' with callgrind, which makes times meaningless")
     add("--verbose", action="store_true", help="print each second, and every counter for a transaction")
     add("--bursts", type=int, default=0, metavar="N", help="show what else happened in the N slowest seconds")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the processes' logs here")
@@ -76,6 +76,8 @@ def measure(chosen: list[cases.Case], options: argparse.Namespace) -> list[Resul
     harms_links = any(event.action in faults.OF_LINKS for event in events)
     if harms_links and os.geteuid() != 0:
         raise BenchmarkError(f"these events need root: {', '.join(faults.OF_LINKS)}")
+    if options.instructions and (events or any(case.text("restart_cache_mib") for case in chosen)):
+        raise BenchmarkError("--instructions takes no events and no restarts")
     if options.round_trip_us or harms_links:
         if any(type(server) is servers.Server for server in rivals):
             raise BenchmarkError("--round-trip-us and faults of links need servers that the runner starts")
@@ -98,7 +100,7 @@ def measure(chosen: list[cases.Case], options: argparse.Namespace) -> list[Resul
 
 def main() -> int:
     options = parse()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that servers are stopped
+    processes.stop_politely()
     try:
         chosen = cases.choose(options.cases, options.shared)
         if options.list:

@@ -1,6 +1,7 @@
 """Other programs: running them, and what /proc says about them."""
 
 import os
+import signal
 import subprocess
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -29,6 +30,16 @@ def running(command: Command, **options: Any) -> Iterator["subprocess.Popen[str]
             yield process
         finally:
             process.kill()
+
+
+def stop_politely() -> None:
+    """Makes SIGTERM act like Ctrl-C, so that servers are stopped. Only once, since `timeout` sends two."""
+
+    def interrupt(*_: object) -> None:
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        raise KeyboardInterrupt
+
+    signal.signal(signal.SIGTERM, interrupt)
 
 
 def read(path: str | Path) -> str:

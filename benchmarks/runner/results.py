@@ -32,6 +32,8 @@ class Step:
     threads: list[str] = field(default_factory=list)
     """For how many cores each kind of thread ran, and waited."""
     timeline: list[dict[str, float]] = field(default_factory=list)
+    turns: list[str] = field(default_factory=list)
+    """What each change of the switches did, if they took turns."""
     statement: str = ""
     """The SQL, if the job is one statement of a set."""
     digest: str = ""

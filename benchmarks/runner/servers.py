@@ -126,7 +126,7 @@ class Tidepool(Server):
         }
 
     def panics(self) -> list[str]:
-        logs = sorted(self.folder.glob("logs/*"))
+        logs = sorted(self.folder.glob("logs/*.log"))
         return [f"{log.stem} {it}" for log in logs for it in re.findall(r"panicked at .*\n.*", log.read_text())[:1]]
 
     def build(self) -> str:

@@ -10,10 +10,13 @@ import tempfile
 import time
 from argparse import Namespace
 from collections.abc import Iterator
+from contextlib import nullcontext
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from . import faults, network, processes, show
+from .callgrind import Callgrind
 from .cases import BenchmarkError, Case
 from .drivers.backup import Backup
 from .drivers.driver import Driver
@@ -40,11 +43,11 @@ def run(server: Server, cases: list[Case], options: Namespace) -> Iterator[Resul
         try:
             with network.undelayed():
                 server.start(Site(scratch / "data", options.port, options.tls), cases[0])
+                callgrind = Callgrind(server) if options.instructions else None
             for case in cases:
                 print(f"{case.name} on {server.label}", flush=True)
-                trial = Trial(
-                    case, server, scratch, options.generator, options.tls, options.system_calls, options.bursts > 0
-                )
+                watches = options.system_calls and not callgrind, options.bursts > 0
+                trial = Trial(paced(case, server), server, scratch, options.generator, options.tls, *watches, callgrind)
                 result = new_result(trial, options)
                 try:
                     measure(trial, result, options, needs_load=case is cases[0])
@@ -59,6 +62,15 @@ def run(server: Server, cases: list[Case], options: Namespace) -> Iterator[Resul
             server.stop()
             if options.keep_logs and (logs := scratch / "data/logs").exists():
                 shutil.copytree(logs, options.keep_logs / scratch.name)
+
+
+def paced(case: Case, server: Server) -> Case:
+    """Works out `rate` from `rate_per_thread`. A server whose threads are not named has one for each core."""
+    if not case.text("rate_per_thread") or not case.number("rate_per_thread"):
+        return case
+    threads = server.nodes * server.threads if isinstance(server, Tidepool) else 0
+    rate = round(case.number("rate_per_thread") * (threads or len(os.sched_getaffinity(0))))
+    return replace(case, settings=case.settings | {"rate": rate})
 
 
 def new_result(trial: Trial, options: Namespace) -> Result:
@@ -89,7 +101,7 @@ def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) 
             driver.load()
         result.load_seconds = round(time.monotonic() - began, 1)
         print(f"  loaded in {result.load_seconds} s", flush=True)
-    else:
+    elif not trial.callgrind:
         server.revive()
     for statement in case.steps("then"):
         trial.do(statement)
@@ -105,9 +117,10 @@ def measure(trial: Trial, result: Result, options: Namespace, needs_load: bool) 
             return int(trial.sql(case.text("stored"), endpoint=-1)[0])
 
     before = stored() if case.text("stored") else None
-    for step in driver.steps():
-        result.steps.append(step)
-        print("\n".join(f"  {line}" for line in show.lines(step, options.verbose, options.bursts)), flush=True)
+    with trial.callgrind.counting() if trial.callgrind else nullcontext():
+        for step in driver.steps():
+            result.steps.append(step)
+            print("\n".join(f"  {line}" for line in show.lines(step, options.verbose, options.bursts)), flush=True)
     acknowledged, abandoned = sum(it.committed for it in result.steps), sum(it.abandoned for it in result.steps)
     if before is not None and not acknowledged <= (new := stored() - before) <= acknowledged + abandoned:
         result.wrong.append(f"{acknowledged} transactions were acknowledged, but {new} are stored")

@@ -26,6 +26,7 @@ def lines(step: Step, is_verbose: bool, bursts: int) -> list[str]:
             f"{step.clients} clients: {step.tps:,.0f}/s" + f"  ms: {waits}" * bool(waits),
             "  " + cpu_and_counts(step),
         ]
+    found += [f"  {line}" for line in step.turns]
     if endurance := step.endurance():
         found.append(f"  {endurance}")
     if step.notes or step.errors:
@@ -50,4 +51,5 @@ def cpu_and_counts(step: Step) -> str:
     parts = [f"{label} {count:.3g}" for label, count in counts.items() if count >= 0.001]
     if calls := [f"{count:.1f}" for role in SERVERS if (count := step.cost("system_calls", role))]:
         parts.append(f"system calls {'+'.join(calls)}")
+    parts += [f"instructions {count:,.0f}" for count in [step.cost("instructions", "nodes", "postgres")] if count]
     return f"µs (user+kernel): {', '.join(cpu)}  {', '.join(parts)}".rstrip()

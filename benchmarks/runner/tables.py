@@ -59,12 +59,18 @@ def costs(results: list[Result]) -> str:
         "Socket writes": lambda step: step.cost("link_writes", "nodes"),
         "Log appends": lambda step: step.cost("log_appends", "nodes"),
         "System calls": lambda step: step.cost("system_calls"),
+        "Instructions": lambda step: step.cost("instructions", "nodes", "postgres"),
     }
     rows = []
     for (case, server), runs in group(it for it in results if not it.is_batch() and not it.failures()).items():
         middles = (median(column(run.best()) for run in runs) for column in columns.values())
         rows.append([f"`{case}`", server, *(f"{it:,.0f}" if it >= 10 else f"{it:.2g}" if it else "" for it in middles)])
     return table(["Case", "Server", *columns], rows)
+
+
+def turns(results: list[Result]) -> str:
+    steps = ((it, step) for it in results for step in it.steps)
+    return "\n".join(f"- `{it.case}`, {step.clients} clients, {line}" for it, step in steps for line in step.turns)
 
 
 def jobs(results: list[Result]) -> str:
@@ -140,4 +146,4 @@ def verdict(results: list[Result]) -> str:
 
 
 def summary(results: list[Result]) -> str:
-    return "\n\n".join(filter(None, (part(results) for part in (costs, rates, jobs, statements, verdict))))
+    return "\n\n".join(filter(None, (part(results) for part in (costs, rates, turns, jobs, statements, verdict))))

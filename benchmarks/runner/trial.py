@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from . import processes
+from .callgrind import Callgrind
 from .cases import HERE, ROOT, BenchmarkError, Case
 from .servers import Server
 
@@ -34,6 +35,7 @@ class Trial:
     uses_tls: bool
     counts_system_calls: bool
     watches_seconds: bool
+    callgrind: Callgrind | None
     salt: int = field(default_factory=lambda: secrets.randbits(31))
 
     def variables(self) -> dict[str, str]:

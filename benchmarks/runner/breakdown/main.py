@@ -11,13 +11,13 @@ needs. Then gather their --logs under one folder, for `table`. `here` does both,
 import argparse
 import os
 import secrets
-import signal
 import subprocess
 import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
+from .. import processes
 from ..cases import HERE, BenchmarkError
 from ..servers import DEFAULT_PROGRAM
 from . import record, table
@@ -68,7 +68,7 @@ def run_here(options: argparse.Namespace) -> None:
 
 def main() -> int:
     options = parse()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that servers are stopped
+    processes.stop_politely()
     try:
         if options.command == "part":
             Part(options).play()

@@ -1,17 +1,19 @@
 """Benchmarks that bring their own clients: sysbench, go-tpc's TPC-C, and pgledger's check."""
 
+import json
 import os
 import re
 import secrets
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from tempfile import TemporaryFile
 
 from .. import processes
-from ..cases import ROOT, BenchmarkError
+from ..cases import HERE, ROOT, BenchmarkError
 from ..costs import SYSTEM_CALL_SECONDS, SystemCalls
 from ..results import Step
 from ..trial import CACHE
@@ -108,7 +110,9 @@ class Sysbench(Foreign):
 
 
 class Tpcc(Foreign):
-    PROGRAM = CACHE / "go-tpc"
+    """The server generates the rows and audits them, since go-tpc takes minutes for either."""
+
+    MODULE, PROGRAM = "github.com/pingcap/go-tpc@v1.0.12", CACHE / "go-tpc"
 
     def command(self, *arguments: str) -> list[str]:
         login, endpoints = self.trial.environment(), self.trial.server.endpoints
@@ -128,11 +132,13 @@ class Tpcc(Foreign):
 
     def load(self) -> None:
         if not self.PROGRAM.exists():
-            source = self.checkout("pingcap/go-tpc")
-            build = ["go", "build", "-C", str(source), "-buildvcs=false", "-o", str(self.PROGRAM), "./cmd/go-tpc"]
+            source = json.loads(processes.run(["go", "mod", "download", "-json", self.MODULE]))["Dir"]
+            build = ["go", "build", "-C", source, "-buildvcs=false", "-o", str(self.PROGRAM), "./cmd/go-tpc"]
             processes.run(build, os.environ | {"GOEXPERIMENT": "jsonv2"})  # as its Makefile does
-        prepare = self.command("prepare", "-T", "24", "--no-check", "--retry-count", "0")
-        processes.run(prepare, self.trial.environment())
+        self.trial.do("tpcc/schema.sql")
+        script, warehouses = (HERE / "tpcc/warehouse.sql").read_text(), int(self.case.number("warehouses"))
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            list(pool.map(lambda it: self.trial.sql(f"\\set w {it + 1}\n{script}", it), range(warehouses)))
         self.trial.sql("VACUUM ANALYZE")
 
     def commands(self, clients: int, seconds: int) -> list[list[str]]:
@@ -143,10 +149,6 @@ class Tpcc(Foreign):
         failures = re.findall(r"^\[Summary\] (\w+_ERR) - .*?Count: (\d+)", printed, re.MULTILINE)
         notes = [f"{kind} {count}" for kind, count in failures]
         return Step(tps=round(numbers(r"^tpmC: ([\d.]+)", printed)[0] / 60, 1), waits_ms={"p99": p99}, notes=notes)
-
-    def audit(self) -> list[str]:
-        printed = processes.run(self.command("check", "-T", self.case.text("warehouses")), self.trial.environment())
-        return [line for line in printed.splitlines() if not re.search("begin to check|maxprocs|^Finished", line)]
 
 
 class Pgledger(Foreign):

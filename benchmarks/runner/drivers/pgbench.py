@@ -142,7 +142,7 @@ class Pgbench(Ladder):
                     for run in stream.runs:
                         run.wait()
                 else:
-                    meter.wait(self.case.number("seconds"), self.trial.watches_seconds)
+                    window.wait(self.case.number("seconds"))
             calls = SystemCalls(self.trial.server, self.trial.counts_system_calls and not is_counted)
         step = stream.describe(began if is_counted else meter.began, meter.ended)
         calls.charge(step, stream.count_between)
@@ -152,7 +152,7 @@ class Pgbench(Ladder):
             step.notes.append(f"{name} {theirs.tps:,.0f}/s")
             step.committed += theirs.committed
             step.errors += theirs.errors + [f"the {name} clients got nothing done"] * (not theirs.tps)
-        return window.charge(step)
+        return window.charge(step, lambda *times: [ms for _, ms in stream.between(*times)])
 
     def other_streams(self) -> dict[str, Stream]:
         """Clients whose figures are shown apart, by the setting that counts them."""
