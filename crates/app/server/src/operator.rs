@@ -25,6 +25,7 @@ use crate::status::ask_nodes;
 use crate::{ClusterOptions, Fingerprint, Milestone, ServerError, StoreStatus, cluster_status};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
+const NEWS_PATIENCE: Duration = Duration::from_millis(500);
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
 /// For what can't simply be tried again.
 const LONG_PATIENCE: Duration = Duration::from_secs(60);
@@ -70,6 +71,18 @@ pub(crate) enum Task {
     Holds,
     /// `Vec<String>`
     CheckTable { database: ObjectId, table: ObjectId },
+    /// `bool`: whether the node is waiting for more, in order to stop.
+    Shipped(Shipped),
+}
+
+/// What `backup --follow` keeps telling every node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shipped {
+    /// A hash of its name.
+    pub place: u32,
+    /// The place has stored every commit up to this.
+    pub through: Timestamp,
+    pub goes_on: bool,
 }
 
 /// A [`Task`] that no member may miss.
@@ -300,6 +313,14 @@ impl Operator {
         after: Timestamp,
     ) -> Result<(), ServerError> {
         self.ask(member, Task::ReleaseLogs { holder, after }, READ_PATIENCE).await
+    }
+
+    /// Says whether some node is waiting for more. A silent one does not hold up the others' news.
+    pub async fn tell_shipped(&self, shipped: Shipped) -> Result<bool, ServerError> {
+        let members = self.options.book().recent_state(&self.secret).await?.view.members;
+        let telling =
+            members.iter().map(|it| self.ask::<bool>(it, Task::Shipped(shipped), NEWS_PATIENCE));
+        Ok(futures_util::future::join_all(telling).await.into_iter().flatten().any(|waits| waits))
     }
 
     pub async fn log_holders(&self, member: &Member) -> Result<Vec<u64>, ServerError> {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, value_parser};
-use tidepool_local::{Cluster, Shape, Started, Wishes};
+use tidepool_local::{Cluster, Shape, Shortfall, Started, Stopped, Wishes};
 
 const MOST: i64 = Shape::MAX_PROCESSES_OF_A_ROLE as i64;
 
@@ -86,11 +86,22 @@ pub struct Down {
 
 impl Down {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        match Cluster::open(&self.dir)?.down()? {
+        let Stopped { processes, shortfall } = Cluster::open(&self.dir)?.down()?;
+        match processes {
             0 => println!("Nothing was running."),
             count => {
                 println!("Stopped {count} processes. The data stays in {}.", self.dir.display())
             }
+        }
+        match shortfall {
+            Some(Shortfall::Late) => anyhow::bail!(
+                "the running backup did not store the last commits in time, so a restore or a \
+                 promotion may lack them. Start the cluster again, and let the backup catch up"
+            ),
+            Some(Shortfall::NotRunning) => {
+                eprintln!("The backup was not running, so its archive may lack the last commits.")
+            }
+            None => {}
         }
         Ok(ExitCode::SUCCESS)
     }

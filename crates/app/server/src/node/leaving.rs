@@ -1,5 +1,6 @@
 //! How a node leaves the cluster when it is told to stop.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tidepool_net::now;
 use tokio::time::{sleep, timeout};
 
 use super::{POLL, Process};
+use crate::StopSignals;
 use crate::admin::{ForNode, ask_node};
 
 /// How long a leaving node goes on without a lease, or without any page having been handed over.
@@ -41,11 +43,42 @@ impl Process {
         self.pending_drains.load(Ordering::SeqCst) == 0 && !self.is_draining.load(Ordering::SeqCst)
     }
 
-    /// Lets open transactions finish, and then hands the pages over.
-    pub(super) async fn leave(&self) {
+    /// Lets open transactions finish and backups store them, and then hands the pages over. After another signal
+    /// it only waits for the backups, and after a third for nothing.
+    pub(super) async fn stop(&self, signals: &mut StopSignals) {
         tracing::info!(connections = self.clients.connections(), "draining");
         self.is_draining.store(true, Ordering::Relaxed);
-        self.clients.drain(Duration::from_secs(self.options.drain_seconds.into())).await;
+        let grace = Duration::from_secs(self.options.drain_seconds.into());
+        let is_hurried = tokio::select! {
+            () = self.clients.drain(grace) => false,
+            () = signals.next() => true,
+        };
+        let mut finishing = pin!(async {
+            if is_hurried {
+                self.clients.drain(Duration::ZERO).await;
+            }
+            self.await_backups().await;
+        });
+        let is_finished = !is_hurried
+            && tokio::select! {
+                () = &mut finishing => true,
+                () = signals.next() => false,
+            };
+        if is_finished {
+            tokio::select! {
+                () = self.leave() => return,
+                () = signals.next() => {}
+            }
+        }
+        tracing::warn!("told again to stop, so not handing over");
+        tokio::select! {
+            () = finishing, if !is_finished => {}
+            () = signals.next(), if !is_finished => tracing::warn!("not waiting for any backup"),
+            else => {}
+        }
+    }
+
+    async fn leave(&self) {
         match self.hand_over().await {
             Ok(()) => tracing::info!("left the cluster"),
             Err(trouble) => tracing::info!(

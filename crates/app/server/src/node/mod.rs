@@ -18,6 +18,7 @@ mod door;
 mod engine;
 mod event_loop;
 mod feed;
+mod followers;
 mod holders;
 mod holds;
 mod hub;
@@ -92,6 +93,7 @@ pub(crate) struct Process {
     ways_back: Mutex<feed::WaysBack>,
     /// The last of its incarnations that has taken over the holds on the logs.
     heir_of_holds: Mutex<Option<tidepool_base::Incarnation>>,
+    followers: Mutex<followers::Followers>,
     drain_requested: Notify,
     /// How many requests to drain are looking for a node that stays.
     pending_drains: AtomicUsize,
@@ -149,10 +151,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
                 return Err(error);
             }
         }
-        tokio::select! {
-            () = node.leave() => {}
-            () = signals.next() => tracing::warn!("told again to stop, so not handing over"),
-        }
+        node.stop(&mut signals).await;
         node.quit().await;
         Ok(())
     })
@@ -197,6 +196,7 @@ impl Process {
             prepared: Mutex::default(),
             ways_back: Mutex::default(),
             heir_of_holds: Mutex::default(),
+            followers: Mutex::default(),
             drain_requested: Notify::new(),
             pending_drains: AtomicUsize::new(0),
             is_draining: AtomicBool::new(false),

@@ -69,6 +69,10 @@ pub(super) async fn perform(
         Task::ReleaseLogs { holder, after } => {
             reply(link, tasks.with_live(|node, _| node.release_logs(holder, after))).await;
         }
+        Task::Shipped(shipped) => {
+            let is_waiting = tasks.process.followers.lock().hear(shipped);
+            reply(link, Ok(is_waiting)).await
+        }
         Task::LogHolders => reply(link, tasks.with_live(|node, _| node.log_holders())).await,
         Task::LogExcerpt { after, through, from } => {
             reply(link, tasks.with_live(|node, _| node.log_excerpt(after, through, from))).await;

@@ -73,6 +73,7 @@ mod notifications;
 mod online_ddl;
 mod open_transactions;
 mod operating;
+mod orderly_stops;
 mod other_clusters;
 mod outcomes;
 mod parallel_reads;

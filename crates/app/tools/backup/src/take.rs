@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_base::{ClusterId, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
-use tidepool_server::{ClusterOptions, Fingerprint, Milestone, Operator};
+use tidepool_server::{ClusterOptions, Fingerprint, Milestone, Operator, Shipped};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -33,6 +33,7 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 /// A large bucket takes long to list, and the next run must come before the holds lapse.
 const LAST_AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const FINGERPRINT_INTERVAL: Duration = Duration::from_secs(2);
+const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 const LOST_TREE_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, clap::Args)]
@@ -98,7 +99,7 @@ struct Run<'a> {
     newest: watch::Sender<Option<Manifest>>,
     archived: watch::Sender<Archived>,
     moments: RefCell<Vec<Moment>>,
-    /// How far the log must reach for the newest base to be complete.
+    /// How far the log must reach for the newest base to be complete, or for a node to stop.
     awaited: watch::Sender<Timestamp>,
     notes: Notes<'a>,
     fingerprints: RefCell<Vec<Fingerprint>>,
@@ -153,7 +154,11 @@ pub async fn backup(
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
             () = run.keep_fingerprints() => unreachable!(),
             () = run.report(), if options.follow => unreachable!(),
+            () = run.keep_nodes_informed(), if options.follow => unreachable!(),
         };
+        if options.follow && stop.get() {
+            run.inform_nodes(false).await;
+        }
         // Otherwise the holds are left for the next run to take over, until they lapse.
         if !options.follow || matches!(outcome, Err(Error::Gap)) {
             commits.release().await;
@@ -399,6 +404,28 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Runs for ever. A node that is stopping waits for its commits to be stored, so the next segment is then cut at once.
+    async fn keep_nodes_informed(&self) {
+        let mut archived = self.archived.subscribe();
+        loop {
+            let Archived { through, .. } = *archived.borrow_and_update();
+            if self.inform_nodes(true).await {
+                self.awaited.send_modify(|it| *it = Timestamp(through.0 + 1).max(*it));
+            }
+            timeout(NEWS_INTERVAL, archived.changed()).await.ok();
+        }
+    }
+
+    async fn inform_nodes(&self, goes_on: bool) -> bool {
+        let (place, through) =
+            (crc32c::crc32c(self.options.to.as_bytes()), self.archived.borrow().through);
+        self.source
+            .operator
+            .tell_shipped(Shipped { place, through, goes_on })
+            .await
+            .unwrap_or(false)
+    }
+
     /// Runs for ever, so that segments say where the stores are now.
     async fn keep_fingerprints(&self) {
         loop {
@@ -533,7 +560,7 @@ impl Run<'_> {
             rows = rows::copy(self.source, &self.series, base, jobs, &pace) => rows?,
             () = pace.adapt(self.source.operator.options()) => unreachable!(),
         };
-        self.awaited.send_replace(rows.newest_snapshot);
+        self.awaited.send_modify(|it| *it = rows.newest_snapshot.max(*it));
         let mut archived = self.archived.subscribe();
         let covers = |it: &Archived| it.segments > base && it.through >= rows.newest_snapshot;
         let end = *archived.wait_for(covers).await.expect("the sender is here");

@@ -21,6 +21,8 @@ const REMINDER: Duration = Duration::from_secs(5);
 const START_LIMIT: Duration = Duration::from_secs(300);
 /// A process that is killed after this loses nothing. The next start only takes longer.
 const STOP_GRACE: Duration = Duration::from_secs(5);
+/// A node that is told again to stop waits only for a running backup, and for less than this.
+const BACKUP_GRACE: Duration = Duration::from_secs(35);
 const KILL_LIMIT: Duration = Duration::from_secs(60);
 
 /// A cluster's directory, locked against other `up`s and `down`s.
@@ -38,6 +40,17 @@ pub struct Started {
     pub started: Vec<String>,
     /// The password, if the cluster was just created and none was given.
     pub generated_password: Option<String>,
+}
+
+pub struct Stopped {
+    pub processes: usize,
+    pub shortfall: Option<Shortfall>,
+}
+
+/// Why a backup that was following the cluster may lack its last commits, as the nodes have logged it.
+pub enum Shortfall {
+    Late,
+    NotRunning,
 }
 
 impl Cluster {
@@ -91,10 +104,18 @@ impl Cluster {
     }
 
     /// Stops every process and says how many there were. The data stays.
-    pub fn down(self) -> Result<usize, Error> {
+    pub fn down(self) -> Result<Stopped, Error> {
+        let nodes = || self.manifest.with_role(Role::Node);
+        let ends = Vec::from_iter(nodes().map(Process::log_length));
         // Nodes go first, because they need the stores to stop in good order.
-        let nodes = stop(self.manifest.with_role(Role::Node))?;
-        Ok(nodes + stop(self.manifest.with_role(Role::Store))?)
+        let processes = stop(nodes())? + stop(self.manifest.with_role(Role::Store))?;
+        let words = String::from_iter(nodes().zip(ends).map(|(node, end)| node.log_from(end)));
+        let shortfall = match words.contains("the archive may lack the last commits") {
+            true if words.contains("the running backup did not store") => Some(Shortfall::Late),
+            true => Some(Shortfall::NotRunning),
+            false => None,
+        };
+        Ok(Stopped { processes, shortfall })
     }
 
     /// Decides on every process's command line, and records it before anything is started.
@@ -248,9 +269,11 @@ fn stop<'a>(processes: impl Iterator<Item = &'a Process>) -> Result<usize, Error
         processes.filter_map(|old| Some(Process { pid: old.find()?, ..old.clone() })).collect();
     let count = running.len();
     // A paused process has to be woken to see the request.
-    for (signals, patience) in
-        [(&[Signal::TERM, Signal::CONT][..], STOP_GRACE), (&[Signal::KILL][..], KILL_LIMIT)]
-    {
+    let mut steps = vec![(&[Signal::TERM, Signal::CONT][..], STOP_GRACE)];
+    if running.iter().any(|process| process.role == Role::Node) {
+        steps.push((&[Signal::TERM], BACKUP_GRACE));
+    }
+    for (signals, patience) in steps.into_iter().chain([(&[Signal::KILL][..], KILL_LIMIT)]) {
         for process in &running {
             for &signal in signals {
                 process.signal(signal);

@@ -19,7 +19,7 @@ mod manifest;
 mod process;
 mod shape;
 
-pub use cluster::{Cluster, EXIT_ALREADY_INITIALIZED, Started};
+pub use cluster::{Cluster, EXIT_ALREADY_INITIALIZED, Shortfall, Started, Stopped};
 pub use error::Error;
 pub use manifest::Manifest;
 pub use process::{Process, Role, Signal};

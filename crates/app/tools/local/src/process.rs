@@ -153,6 +153,18 @@ impl Process {
         self.obstacle().is_none()
     }
 
+    pub(crate) fn log_length(&self) -> u64 {
+        self.log.metadata().map_or(0, |it| it.len())
+    }
+
+    pub(crate) fn log_from(&self, offset: u64) -> String {
+        let mut bytes = Vec::new();
+        if let Ok(mut file) = File::open(&self.log) {
+            file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_to_end(&mut bytes)).ok();
+        }
+        String::from_utf8_lossy(&bytes).into_owned()
+    }
+
     /// The last `count` lines of its log.
     pub fn log_tail(&self, count: usize) -> String {
         let mut bytes = Vec::new();
