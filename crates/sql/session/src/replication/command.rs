@@ -155,9 +155,8 @@ impl Tokens {
                 ("noexport_snapshot", None) | ("snapshot", Some("nothing")) => {
                     snapshot = SnapshotUse::Nothing
                 }
-                // Every slot outlives its node.
-                ("failover", _) => {}
-                ("two_phase", Some(value)) if parse_bool(value) == Some(false) => {}
+                ("failover" | "two_phase", Some(value)) if parse_bool(value) == Some(false) => {}
+                ("failover", _) => return Err(SqlError::unsupported("a slot's failover")),
                 ("two_phase", _) => return Err(SqlError::unsupported("two_phase decoding")),
                 _ => bail!(
                     SYNTAX_ERROR,
@@ -209,13 +208,17 @@ mod tests {
         assert_eq!(
             parse("create_replication_slot s temporary logical pgoutput USE_SNAPSHOT"),
             parse(
-                "CREATE_REPLICATION_SLOT \"s\" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use', TWO_PHASE false)"
+                "CREATE_REPLICATION_SLOT \"s\" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use', TWO_PHASE false, FAILOVER 0)"
             )
         );
         assert_eq!(parse("SELECT 'unfinished"), Ok(None));
         for (text, state) in [
             ("START_REPLICATION 0/0", "0A000"),
             ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (TWO_PHASE)", "0A000"),
+            ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (FAILOVER)", "0A000"),
+            ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (failover 'on')", "0A000"),
+            ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput FAILOVER", "0A000"),
+            ("ALTER_REPLICATION_SLOT s (FAILOVER true)", "0A000"),
             ("START_REPLICATION SLOT s LOGICAL 0/0 (a 'b", "42601"),
             ("START_REPLICATION SLOT s LOGICAL 7", "42601"),
             ("IDENTIFY_SYSTEM; SELECT 1", "42601"),

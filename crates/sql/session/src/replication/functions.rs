@@ -87,6 +87,8 @@ impl Session {
             ("pg_create_logical_replication_slot", [name, plugin, flags @ ..]) => {
                 if flags.get(1).is_some_and(Value::is_true) {
                     return Err(SqlError::unsupported("two_phase decoding"));
+                } else if flags.get(2).is_some_and(Value::is_true) {
+                    return Err(SqlError::unsupported("a slot's failover"));
                 }
                 let is_temporary = flags.first().is_some_and(Value::is_true);
                 let (start, _) = self

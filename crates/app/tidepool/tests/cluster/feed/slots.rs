@@ -158,7 +158,11 @@ fn arguments_go_by_their_names() {
     };
     assert_eq!(sqlstate(client, &create("twophase")), "0A000");
     assert_eq!(sqlstate(client, &create("lasting")), "42883");
-    rows(client, &create("failover"));
+    assert_eq!(sqlstate(client, &create("failover")), "0A000");
+    let by_position =
+        "SELECT pg_create_logical_replication_slot('one', 'pgoutput', false, false, true)";
+    assert_eq!(sqlstate(client, by_position), "0A000");
+    rows(client, &create("failover").replace("true", "false"));
     assert_eq!(rows(client, "SELECT slot_name, temporary FROM pg_replication_slots"), ["one|f"]);
     rows(
         client,
