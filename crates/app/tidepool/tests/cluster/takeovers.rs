@@ -171,3 +171,26 @@ fn a_promotion_needs_consent_while_the_first_site_is_in_use() {
     assert_eq!(rows(&mut second.connect(0), "SELECT pg_is_in_recovery()"), ["t"]);
     succeed(second.tidepool(&["promote", "--accept-loss", "--from"]).arg(&archive));
 }
+
+#[test]
+fn commits_beyond_a_gap_are_given_up_only_with_consent() {
+    let (first, second, archive) = two_sites("CREATE TABLE payments AS SELECT 1");
+    let backup = followed(&first, &archive);
+    drop(standing_by(&second, &archive));
+    stop(backup);
+    rows(&mut first.connect(0), "INSERT INTO payments VALUES (2)");
+    // As if the site had been lost before the rows of a new series were read.
+    let elsewhere = first.scratch().join("elsewhere");
+    stop(followed(&first, &elsewhere));
+    let new = crate::backups::files(&elsewhere).pop().unwrap();
+    std::fs::remove_dir_all(new.join("manifests")).unwrap();
+    std::fs::rename(&new, archive.join(new.file_name().unwrap())).unwrap();
+
+    for command in [&["restore", "--dry-run"][..], &["promote"]] {
+        let refusal = fail(second.tidepool(command).arg("--from").arg(&archive));
+        assert!(refusal.contains("--accept-loss"), "{refusal}");
+        assert_eq!(rows(&mut second.connect(0), "SELECT pg_is_in_recovery()"), ["t"]);
+        succeed(second.tidepool(command).args(["--accept-loss", "--from"]).arg(&archive));
+    }
+    assert_eq!(rows(&mut second.connect(0), "TABLE payments"), ["1"]);
+}

@@ -135,6 +135,11 @@ pub enum Error {
          once that backup is complete, or consent with --accept-loss"
     )]
     BackupUnderWay(String),
+    #[error(
+        "the cluster went on after {time:.3}, as {series} shows, but that backup is not complete. Let it \
+         finish, or do without the later commits with --accept-loss"
+    )]
+    LaterCommits { series: String, time: jiff::Timestamp },
     #[error("this cluster has been promoted, and follows no archive any more")]
     Promoted,
     #[error(

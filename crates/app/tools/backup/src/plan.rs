@@ -46,6 +46,12 @@ pub(crate) enum Wish {
     Standby,
 }
 
+/// What the operator has allowed beyond the plain wish.
+#[derive(Default)]
+pub(crate) struct Consent {
+    pub accepts_loss: bool,
+}
+
 impl Goal {
     pub fn new(series: &Series, manifest: Manifest, last_segment: u64, end: Moment) -> Goal {
         let (series, through, time) = (series.name.clone(), end.snapshot, end.asked);
@@ -70,6 +76,16 @@ impl Goal {
         let newest = *manifests.last().expect("it is complete, and has no flaw");
         let is_for_standby = wish == Wish::Standby;
         Ok(Goal { is_for_standby, ..Goal::new(&series, newest, last, end.end()) })
+    }
+
+    /// Whoever has an archive expects the present. A single backup that was given up promises nothing.
+    async fn expect_nothing_later(&self, archive: &Archive) -> Result<(), Error> {
+        let reach = survey::reach(&archive.series(self.series.clone()), self.through);
+        let is_later = |it: &Survey| !it.is_complete() && it.is_followed() && it.reach() > reach;
+        match survey::all(archive).await?.into_iter().find(is_later) {
+            Some(later) => Err(Error::LaterCommits { series: later.series.name, time: self.time }),
+            None => Ok(()),
+        }
     }
 
     pub fn wish(&self) -> Wish {
@@ -97,8 +113,15 @@ pub(crate) struct Plan {
 
 impl Plan {
     /// Fails if another series has commits from before the goal that the goal lacks.
-    pub async fn choose(archive: &Archive, wish: Wish) -> Result<Plan, Error> {
-        Plan::choose_by(archive, async |surveys| Goal::choose(archive, surveys, wish).await).await
+    pub async fn choose(archive: &Archive, wish: Wish, consent: &Consent) -> Result<Plan, Error> {
+        let choose = async |surveys| {
+            let goal = Goal::choose(archive, surveys, wish).await?;
+            if wish == Wish::Latest && !consent.accepts_loss {
+                goal.expect_nothing_later(archive).await?;
+            }
+            Ok(goal)
+        };
+        Plan::choose_by(archive, choose).await
     }
 
     pub async fn choose_by(

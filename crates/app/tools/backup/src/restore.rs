@@ -13,7 +13,7 @@ use tidepool_txn::prepared::Heading;
 use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
 use crate::patience::Patience;
-use crate::plan::{Goal, Plan, Wish};
+use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::target::{Lane, Stage, State, Target};
 use crate::{Error, cores, jobs_for, pages};
 
@@ -33,6 +33,9 @@ pub struct RestoreOptions {
     /// latest]
     #[arg(long, env = "TIDEPOOL_RESTORE_AT")]
     at: Option<jiff::Timestamp>,
+    /// Restore the latest state that can be had, even if the archive shows that the cluster went on after it
+    #[arg(long, env = "TIDEPOOL_RESTORE_ACCEPT_LOSS")]
+    accept_loss: bool,
     /// Only read the backup and check it; no cluster is needed
     #[arg(long, env = "TIDEPOOL_DRY_RUN")]
     pub dry_run: bool,
@@ -50,13 +53,14 @@ pub async fn restore(
 ) -> Result<(), Error> {
     let wish = options.at.map_or(Wish::Latest, Wish::At);
     let archive = Archive::open(&options.from, &options.key, false)?;
+    let consent = Consent { accepts_loss: options.accept_loss };
     let Some(cluster) = cluster else {
-        let Plan { goal, .. } = Plan::choose(&archive, wish).await?;
+        let Plan { goal, .. } = Plan::choose(&archive, wish, &consent).await?;
         on_restored(&goal.series, goal.time);
         return Ok(());
     };
     let target = Target::open(cluster, Patience::default()).await?;
-    match fill(&target, &archive, wish, options.jobs).await? {
+    match fill(&target, &archive, wish, &consent, options.jobs).await? {
         Stage::Restored { goal, is_reported: false } if goal.wish() == wish => {
             on_restored(&goal.series, goal.time);
             let stage = Stage::Restored { goal, is_reported: true };
@@ -75,11 +79,12 @@ pub(crate) async fn fill(
     target: &Target,
     archive: &Archive,
     wish: Wish,
+    consent: &Consent,
     jobs: Option<NonZeroUsize>,
 ) -> Result<Stage, Error> {
     loop {
         let plan = match target.stage().await? {
-            None => Plan::choose(archive, wish).await?,
+            None => Plan::choose(archive, wish, consent).await?,
             Some(Stage::Restoring(goal)) if goal.wish() == wish => {
                 Plan::check(archive, goal).await.map_err(|error| match error {
                     Error::Missing(file) => {

@@ -19,7 +19,7 @@ use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
 use crate::crossing::Crossing;
 use crate::history::LastNote;
 use crate::patience::Patience;
-use crate::plan::{Goal, Plan, Wish};
+use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
@@ -49,7 +49,7 @@ pub struct PromoteOptions {
     /// The archive, if it can be reached. What the standby lacks of it is applied first
     #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
     from: Option<String>,
-    /// Take over even if clients still commit at the first site. What they commit from then on is lost
+    /// Take over even if the archive shows that the first site has later commits, or goes on committing. Those are lost
     #[arg(long, env = "TIDEPOOL_PROMOTE_ACCEPT_LOSS")]
     accept_loss: bool,
     #[command(flatten)]
@@ -73,7 +73,10 @@ pub async fn standby(
 ) -> Result<(), Error> {
     let target = Target::open(cluster, Patience::until(stop)).await?;
     let archive = Archive::open(&options.from, &options.key, false)?;
-    while let Err(error) = restore::fill(&target, &archive, Wish::Standby, options.jobs).await {
+    let consent = Consent::default();
+    while let Err(error) =
+        restore::fill(&target, &archive, Wish::Standby, &consent, options.jobs).await
+    {
         // Until the copy has begun, the options are more likely wrong than anything briefly down.
         if !error.may_pass() || stop.get() || target.state().await?.is_none() {
             return Err(error);
@@ -137,17 +140,21 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
     {
         first_site::expect_nothing_left_behind(archive, &archive.series(position.series)).await?;
     }
-    target.overriding_readers(POLL, take_over(&target, archive.as_ref())).await
+    target.overriding_readers(POLL, take_over(&target, archive.as_ref(), options.accept_loss)).await
 }
 
-async fn take_over(target: &Target, archive: Option<&Archive>) -> Result<Promoted, Error> {
+async fn take_over(
+    target: &Target,
+    archive: Option<&Archive>,
+    accepts_loss: bool,
+) -> Result<Promoted, Error> {
     loop {
         let State { turn, stage } = target.state().await?.ok_or(Error::NoStandby)?;
         let (turn, stage, changes) = match stage {
             Stage::Following(position) => match archive {
                 Some(archive) => {
                     let mut follower = Follower::load(target, archive).await?;
-                    follower.catch_up().await?;
+                    follower.catch_up(accepts_loss).await?;
                     (follower.at.turn, Stage::Promoting(follower.at.position), Vec::new())
                 }
                 None => (turn, Stage::Promoting(position), Vec::new()),
@@ -336,7 +343,7 @@ impl<'a> Follower<'a> {
     }
 
     /// Returns once the standby has every commit that the archive could restore.
-    async fn catch_up(&mut self) -> Result<(), Error> {
+    async fn catch_up(&mut self, accepts_loss: bool) -> Result<(), Error> {
         loop {
             let outcome = self.finish_series().await;
             if outcome.as_ref().is_err_and(|error| !error.is_gap()) {
@@ -355,6 +362,9 @@ impl<'a> Follower<'a> {
         for later in self.later_series().await? {
             if later.is_complete() {
                 return Err(Error::Overtaken(later.series.name));
+            } else if !accepts_loss {
+                let (series, time) = (later.series.name, self.at.position.time);
+                return Err(Error::LaterCommits { series, time });
             }
             tracing::warn!(
                 "doing without the commits in {}, which was never completed",
