@@ -32,4 +32,4 @@ A shard's next incarnation takes up its holds. That proves nothing, since a new 
 **A clone under the original's addresses** can't be told from stores that were moved in a full stop. In both, the files are copied, the old ones are out of sight, and the copy commits and backs up.
 If the old files then run again, they are the original in one story and a stale leftover in the other. Only an operator's word can tell, and asking for it would refuse a move that the manual allows.
 What such a clone can't do is hide commits that the original has archived: it lacks their note, and is refused. That was tried after a stopped backup, a killed one, and with another key.
-A mark that the refused side leaves in the place was weighed too. It would let a stale leftover stop the restores of a cluster that has rightly moved.
+A mark that the refused side leaves in the place was weighed too. It lets a stale leftover stop the restores of a cluster that has rightly moved, but [that is the lesser harm](bugs/clone-takes-the-place-unnoticed.md).

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Background, Cluster, Relay, eventually, fail, rows, succeed};
 
-use crate::archives::followed;
-use crate::backups::restore;
+use crate::archives::{followed, stop};
+use crate::backups::{files, restore};
 use crate::standby::{Bucket, eventually_has};
 use crate::takeovers::standing_by;
 use crate::{TIDEPOOL, start, words};
@@ -195,4 +195,47 @@ fn a_restore_does_not_go_on_in_a_cluster_that_was_put_back() {
     assert!(!interrupted.has_output_line() || had_finished, "it went on");
     succeed(&mut restore(&bucket.address));
     assert_eq!(rows(&mut heir.connect(0), "TABLE accounts"), ["1"]);
+}
+
+#[test]
+fn a_clone_that_has_taken_the_place_is_restored_only_by_name() {
+    let (bank, heir) = (start("--nodes 1"), start("--nodes 1"));
+    let (archive, aside) = (bank.scratch().join("archive"), bank.scratch().join("original"));
+    let back_up = || {
+        let mut command = bank.tidepool(&["backup", "--to"]);
+        command.arg(&archive);
+        command
+    };
+    rows(&mut bank.connect(0), "CREATE TABLE payments AS SELECT 'common'");
+    succeed(&mut back_up());
+    bank.down();
+    std::fs::rename(bank.dir(), &aside).unwrap();
+    succeed(Command::new("cp").args(["-a", "--sparse=always"]).arg(&aside).arg(bank.dir()));
+    bank.up();
+    rows(&mut bank.connect(0), "INSERT INTO payments VALUES ('a test')");
+    let backup = followed(&bank, &archive);
+    drop(standing_by(&heir, &archive));
+    stop(backup);
+    bank.down();
+    std::fs::remove_dir_all(bank.dir()).unwrap();
+    std::fs::rename(&aside, bank.dir()).unwrap();
+    bank.up();
+    rows(&mut bank.connect(0), "INSERT INTO payments VALUES ('real money')");
+    (0..2).for_each(|_| drop(fail(&mut back_up())));
+
+    let names = files(&archive).into_iter().map(|it| it.file_name().unwrap().display().to_string());
+    let [common, clones, _claim] = &Vec::from_iter(names)[..] else { panic!("other files") };
+    for command in [&["restore", "--dry-run"][..], &["promote"], &["promote", "--accept-loss"]] {
+        let refusal = fail(heir.tidepool(command).arg("--from").arg(&archive));
+        assert!(refusal.contains("may be of a clone") && refusal.contains(common), "{refusal}");
+    }
+    let payments = |cluster: &Cluster| rows(&mut cluster.connect(0), "TABLE payments ORDER BY 1");
+    assert_eq!(payments(&restore(&archive, &["--folder", common])), ["common"]);
+    fail(heir.tidepool(&["promote", "--folder", common, "--from"]).arg(&archive));
+    succeed(heir.tidepool(&["promote", "--folder", clones, "--from"]).arg(&archive));
+    assert_eq!(payments(&heir), ["a test", "common"]);
+
+    std::fs::remove_dir_all(archive.join(clones)).unwrap();
+    succeed(&mut back_up());
+    assert_eq!(payments(&restore(&archive, &[])), ["common", "real money"]);
 }

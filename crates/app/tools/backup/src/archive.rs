@@ -203,6 +203,40 @@ impl Archive {
         Series { archive: self.clone(), name }
     }
 
+    /// A *notice* is a small file beside the series, which needs no key. One of that name may be there already.
+    pub async fn put_notice(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
+        let bytes = envelope::seal(name, None, &[], contents);
+        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            outcome => Ok(outcome.map(drop)?),
+        }
+    }
+
+    /// By name, and `None` for one that is damaged or refused.
+    pub async fn notices<Contents: DeserializeOwned>(
+        &self,
+        prefix: &str,
+    ) -> Result<Vec<(String, Option<Contents>)>, Error> {
+        let mut notices = Vec::new();
+        let files = self.store.list_with_delimiter(None).await?.objects.into_iter();
+        for name in files.map(|it| it.location.to_string()).filter(|it| it.starts_with(prefix)) {
+            match self.get(&name).await.and_then(|bytes| envelope::open(&name, None, &bytes)) {
+                Err(error) if !error.is_of_one_file() => return Err(error),
+                contents => notices.push((name, contents.ok())),
+            }
+        }
+        Ok(notices)
+    }
+
+    pub async fn delete_notice(&self, name: &str) -> Result<(), Error> {
+        Ok(self.store.delete(&name.into()).await?)
+    }
+
+    async fn get(&self, name: &str) -> Result<bytes::Bytes, Error> {
+        let getting = async { self.store.get(&name.into()).await?.bytes().await };
+        getting.await.map_err(|error| Error::of_reading(name, error))
+    }
+
     /// Complete or not.
     pub async fn all_series(&self) -> Result<Vec<Series>, Error> {
         let mut names = self.store.list_with_delimiter(None).await?.common_prefixes;
@@ -350,7 +384,7 @@ impl Series {
     /// Whether the place refuses to store a segment again. Some buckets ignore that condition.
     pub async fn is_kept_from_rivals(&self, segment: u64) -> Result<bool, Error> {
         let name = self.path(File::Log(segment));
-        let (same, path) = (self.get(&name).await?, Path::from(name));
+        let (same, path) = (self.archive.get(&name).await?, Path::from(name));
         let store = &self.archive.for_puts;
         let put =
             async || match store.put_opts(&path, same.clone().into(), PutMode::Create.into()).await
@@ -375,20 +409,15 @@ impl Series {
         digest: impl FnOnce(Contents) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (name, key) = (self.path(file), self.archive.key.clone());
-        let bytes = self.get(&name).await?;
+        let bytes = self.archive.get(&name).await?;
         aside(move || envelope::open(&name, key.as_ref(), &bytes).map(digest)).await
     }
 
     /// Reads a file only for its checksum, and returns its size.
     pub async fn verify(&self, file: File) -> Result<usize, Error> {
         let name = self.path(file);
-        let bytes = self.get(&name).await?;
+        let bytes = self.archive.get(&name).await?;
         aside(move || envelope::verify(&name, &bytes).map(|_| bytes.len())).await
-    }
-
-    async fn get(&self, name: &str) -> Result<bytes::Bytes, Error> {
-        let getting = async { self.archive.store.get(&name.into()).await?.bytes().await };
-        getting.await.map_err(|error| Error::of_reading(name, error))
     }
 
     /// If the place is a directory that lacks this file, gives its volume some time to come back.
@@ -421,7 +450,7 @@ impl Series {
     /// Of a segment that has another key. Earlier releases wrote none.
     pub async fn summary(&self, number: u64) -> Result<Option<Summary>, Error> {
         let name = self.path(File::Log(number));
-        let bytes = self.get(&name).await?;
+        let bytes = self.archive.get(&name).await?;
         aside(move || Ok(postcard::from_bytes(envelope::verify(&name, &bytes)?.label).ok())).await
     }
 

@@ -41,6 +41,15 @@ pub enum Error {
     )]
     Forked(String, String),
     #[error(
+        "{series} may be of a clone: another cluster with the same past was refused this place, and has \
+         left {file} there. Name the folder that you want with --folder{}. If the refused cluster was the \
+         clone, delete that file",
+        common.as_ref().map(|it| format!(" (the last that both have is {it})")).unwrap_or_default()
+    )]
+    Disputed { series: String, file: String, common: Option<String> },
+    #[error("the standby would end up in {series}, and not in {chosen}")]
+    OtherFolder { series: String, chosen: String },
+    #[error(
         "this cluster is a standby, or is being restored. Back up the first site, or this one once \
          it takes writes"
     )]

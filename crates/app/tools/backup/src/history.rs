@@ -219,6 +219,18 @@ impl History {
         self.0.extend(number_in(row).map(|number| (key.into(), number)));
     }
 
+    /// It has each series' commits at least so far.
+    pub fn reaches(&self) -> impl Iterator<Item = (String, Timestamp)> {
+        self.0.iter().filter_map(|(key, &number)| {
+            let series = str::from_utf8(key).ok()?.strip_prefix(PREFIX)?;
+            Some((series.to_owned(), Timestamp(number as u64)))
+        })
+    }
+
+    pub fn has_part_of(&self, series: &Series) -> bool {
+        self.0.contains_key(&key_of(&series.name))
+    }
+
     pub fn has(&self, LastNote { series, note }: &LastNote) -> bool {
         self.0.get(&key_of(series)).is_some_and(|&number| number >= note.number)
     }

@@ -1,11 +1,13 @@
 //! `tidepool backup`, `restore`, `standby` and `promote`. README.md says why they are correct.
 
+mod admission;
 mod archive;
 mod audit;
 mod changes;
 mod commits;
 mod coverage;
 mod crossing;
+mod dispute;
 mod envelope;
 mod error;
 mod first_site;

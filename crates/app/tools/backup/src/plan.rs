@@ -20,7 +20,7 @@ use crate::large::Outcomes;
 use crate::pages::Blueprints;
 use crate::survey::Survey;
 use crate::target::Position;
-use crate::{Error, cores, jobs_for, moments, survey};
+use crate::{Error, cores, dispute, jobs_for, moments, survey};
 
 const SEGMENTS_READ_AHEAD: usize = 4;
 
@@ -50,6 +50,14 @@ pub(crate) enum Wish {
 #[derive(Default)]
 pub(crate) struct Consent {
     pub accepts_loss: bool,
+    /// Only this series is looked at.
+    pub folder: Option<String>,
+}
+
+impl Consent {
+    pub fn allows(&self, series: &str) -> bool {
+        self.folder.as_ref().is_none_or(|it| it.trim_end_matches('/') == series)
+    }
 }
 
 impl Goal {
@@ -114,8 +122,20 @@ pub(crate) struct Plan {
 impl Plan {
     /// Fails if another series has commits from before the goal that the goal lacks.
     pub async fn choose(archive: &Archive, wish: Wish, consent: &Consent) -> Result<Plan, Error> {
+        if let Some(folder) = &consent.folder {
+            let mut surveys = survey::all(archive).await?;
+            surveys.retain(|it| it.is_complete() && consent.allows(&it.series.name));
+            if surveys.is_empty() {
+                return Err(Error::NoBackup(format!("{}/{folder}", archive.place)));
+            }
+            return Plan::check(archive, Goal::choose(archive, surveys, wish).await?).await;
+        }
         let choose = async |surveys| {
             let goal = Goal::choose(archive, surveys, wish).await?;
+            if wish != Wish::Standby {
+                dispute::expect_none(archive, &archive.series(goal.series.clone()), goal.through)
+                    .await?;
+            }
             if wish == Wish::Latest && !consent.accepts_loss {
                 goal.expect_nothing_later(archive).await?;
             }

@@ -36,6 +36,9 @@ pub struct RestoreOptions {
     /// Restore the latest state that can be had, even if the archive shows that the cluster went on after it
     #[arg(long, env = "TIDEPOOL_RESTORE_ACCEPT_LOSS")]
     accept_loss: bool,
+    /// Restore from this folder of the place, whatever else is there, as when two clusters claim it
+    #[arg(long, value_name = "NAME", env = "TIDEPOOL_RESTORE_FOLDER")]
+    folder: Option<String>,
     /// Only read the backup and check it; no cluster is needed
     #[arg(long, env = "TIDEPOOL_DRY_RUN")]
     pub dry_run: bool,
@@ -53,7 +56,7 @@ pub async fn restore(
 ) -> Result<(), Error> {
     let wish = options.at.map_or(Wish::Latest, Wish::At);
     let archive = Archive::open(&options.from, &options.key, false)?;
-    let consent = Consent { accepts_loss: options.accept_loss };
+    let consent = Consent { accepts_loss: options.accept_loss, folder: options.folder.clone() };
     let Some(cluster) = cluster else {
         let Plan { goal, .. } = Plan::choose(&archive, wish, &consent).await?;
         on_restored(&goal.series, goal.time);
@@ -61,7 +64,9 @@ pub async fn restore(
     };
     let target = Target::open(cluster, Patience::default()).await?;
     match fill(&target, &archive, wish, &consent, options.jobs).await? {
-        Stage::Restored { goal, is_reported: false } if goal.wish() == wish => {
+        Stage::Restored { goal, is_reported: false }
+            if goal.wish() == wish && consent.allows(&goal.series) =>
+        {
             on_restored(&goal.series, goal.time);
             let stage = Stage::Restored { goal, is_reported: true };
             target.advance(&State { turn: 3, stage }, Vec::new()).await.map(drop)
@@ -85,7 +90,7 @@ pub(crate) async fn fill(
     loop {
         let plan = match target.stage().await? {
             None => Plan::choose(archive, wish, consent).await?,
-            Some(Stage::Restoring(goal)) if goal.wish() == wish => {
+            Some(Stage::Restoring(goal)) if goal.wish() == wish && consent.allows(&goal.series) => {
                 Plan::check(archive, goal).await.map_err(|error| match error {
                     Error::Missing(file) => {
                         Error::Vanished { place: archive.place.to_string(), file }

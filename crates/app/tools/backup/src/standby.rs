@@ -23,7 +23,7 @@ use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
-use crate::{Error, first_site, restore, survey};
+use crate::{Error, dispute, first_site, restore, survey};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
@@ -52,6 +52,9 @@ pub struct PromoteOptions {
     /// Take over even if the archive shows that the first site has later commits, or goes on committing. Those are lost
     #[arg(long, env = "TIDEPOOL_PROMOTE_ACCEPT_LOSS")]
     accept_loss: bool,
+    /// If two clusters claim the place: the folder whose commits to take over
+    #[arg(long, value_name = "NAME", env = "TIDEPOOL_RESTORE_FOLDER", requires = "from")]
+    folder: Option<String>,
     #[command(flatten)]
     key: KeyOptions,
 }
@@ -135,12 +138,31 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
     let target = Target::open(cluster, Patience::default()).await?;
     let archive =
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
-    if let Some(archive) = archive.as_ref().filter(|_| !options.accept_loss)
+    let consent = Consent { accepts_loss: options.accept_loss, folder: options.folder.clone() };
+    if let Some(archive) = &archive
         && let Some(State { stage: Stage::Following(position), .. }) = target.state().await?
     {
-        first_site::expect_nothing_left_behind(archive, &archive.series(position.series)).await?;
+        expect_chosen(archive, &position, &consent).await?;
+        if !consent.accepts_loss {
+            first_site::expect_nothing_left_behind(archive, &archive.series(position.series))
+                .await?;
+        }
     }
     target.overriding_readers(POLL, take_over(&target, archive.as_ref(), options.accept_loss)).await
+}
+
+/// Comes before the standby catches up, since it can't go back.
+async fn expect_chosen(archive: &Archive, at: &Position, consent: &Consent) -> Result<(), Error> {
+    let own = archive.series(at.series.clone());
+    let mut surveys = survey::all(archive).await?;
+    surveys.retain(|it| it.series.name == own.name || it.may_continue(&own) && it.is_complete());
+    let ends = surveys.into_iter().map(|it| (it.reach().1, it.series));
+    let (through, series) = ends.max_by_key(|it| it.0).unwrap_or((at.through, own));
+    match &consent.folder {
+        None => dispute::expect_none(archive, &series, through.max(at.through)).await,
+        Some(_) if consent.allows(&series.name) => Ok(()),
+        Some(chosen) => Err(Error::OtherFolder { series: series.name, chosen: chosen.clone() }),
+    }
 }
 
 async fn take_over(

@@ -76,6 +76,11 @@ impl Survey {
         !self.manifests.is_empty() || self.flaw.is_some()
     }
 
+    /// As of its end.
+    pub fn fingerprints(&self) -> &[tidepool_server::Fingerprint] {
+        self.summary.as_ref().map_or(&[], |end| &end.fingerprints)
+    }
+
     pub fn is_followed(&self) -> bool {
         self.end.as_ref().is_some_and(|(_, end)| end.holds.is_some())
             || self.summary.as_ref().is_some_and(|it| it.is_followed)
