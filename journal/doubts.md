@@ -13,7 +13,6 @@
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
 - `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
-- A restore misses that its disks were put back, if both the copy and the return fall within one file's pages.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The test `unfinished_work` once failed on a very busy machine, and its message was not kept. A lost lease [does that](audits/verdicts.md#copies), and no other cause has shown.
 - In campaigns that spared no node, the archive broke into several folders, and once the newest restore lacked commits because the last folder was incomplete. [Two causes](shelved-logs.md) are fixed, and a restart of all nodes is a known issue.

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidepool_base::storage::{LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent};
+use tidepool_base::storage::{
+    LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
+};
 use tidepool_base::{Epoch, Incarnation, PageId, StoreId};
 use tidepool_net::{Link, Sender, now};
 use tidepool_store_client::map::quietness;
@@ -35,6 +37,8 @@ pub struct StoreLinks {
     senders: BTreeMap<(StoreId, Lane), Sender>,
     ticked: Instant,
     called: BTreeSet<StoreId>,
+    /// The stores whose links for pages have been made anew, since pages were last written.
+    relinked: BTreeSet<StoreId>,
     links: JoinSet<()>,
 }
 
@@ -57,6 +61,7 @@ impl StoreLinks {
             senders,
             ticked: Instant::now(),
             called,
+            relinked: BTreeSet::new(),
             links,
         }
     }
@@ -129,6 +134,7 @@ impl StoreLinks {
         // Two runs make the same pages, but two releases may compress them differently.
         let version = PageVersion { epoch: Self::EPOCH, counter: rand::random_range(1..1 << 28) };
         let (began, count) = (Instant::now(), images.len());
+        self.relinked.clear();
         for (page, image) in images {
             self.command(StorageCommand::WritePage {
                 page,
@@ -142,6 +148,17 @@ impl StoreLinks {
         }
         self.let_all_catch_up(began.elapsed() + Duration::from_secs(1)).await;
         Ok(())
+    }
+
+    /// Whether so many stores may have restarted, since [`Self::write_pages`] began, that older disks would go unnoticed.
+    pub async fn may_have_restarted(&mut self, written: PageId) -> Result<bool, ServerError> {
+        // A link that has broken shows only when it is used.
+        self.command(StorageCommand::ReadPage { page: written });
+        let is_there = matches!(
+            self.next_event(WRITE_PATIENCE).await?,
+            StorageEvent::PageRead { stored: StoredPage::Present { .. } | StoredPage::Dropped, .. }
+        );
+        Ok(!is_there || self.relinked.len() >= self.called.len().min(2))
     }
 
     /// Goes on sending to the stores that were not needed for a quorum, unless they are down.
@@ -169,7 +186,9 @@ impl StoreLinks {
         match timeout(TICK, self.news.recv()).await.ok().flatten() {
             Some((store, lane, News::Connected(sender))) => {
                 sender.quieten(quietness(self.client.map().members().count()));
-                self.senders.insert((store, lane), sender);
+                if self.senders.insert((store, lane), sender).is_some() && lane != Lane::Log {
+                    self.relinked.insert(store);
+                }
             }
             Some((store, lane, News::Frame(frame))) => {
                 self.client.handle_frame(now(), store, lane, &frame);

@@ -41,20 +41,17 @@ pub(crate) async fn write(
     let idle = RefCell::new(Vec::new());
     let write_file = async |number| {
         if !taken.contains(&Lane::Rows(number).key()) {
-            let stores = idle.borrow_mut().pop();
-            let mut stores = stores.unwrap_or_else(|| target.connect_to_stores());
+            let writer = idle.borrow_mut().pop().unwrap_or_else(|| Writer::new(target));
             let (series, blueprints) = (plan.series.clone(), Arc::clone(&plan.blueprints));
             let outcomes = Arc::clone(&plan.outcomes);
             let file = File::Rows { base: plan.goal.manifest.base, number };
-            let writing = tokio::spawn(async move {
+            let reading = tokio::spawn(async move {
                 let images =
                     series.read_with(file, move |it| images_of(&blueprints, &outcomes, it)).await?;
-                let images = images.ok_or_else(|| series.damaged(file, "has rows out of order"))?;
-                stores.write_pages(images).await?;
-                Ok::<_, Error>(stores)
+                images.ok_or_else(|| series.damaged(file, "has rows out of order"))
             });
-            let stores = writing.await.expect("it does not panic")?;
-            idle.borrow_mut().push(stores);
+            let writer = writer.write(target, reading.await.expect("it does not panic")?).await?;
+            idle.borrow_mut().push(writer);
             target.apply(Lane::Rows(number), 1, Vec::new()).await?;
         }
         progress.inc(1);
@@ -66,9 +63,38 @@ pub(crate) async fn write(
     let upper = aside(move || {
         blueprints.iter().flat_map(|(&tree, it)| encode(tree, it.upper_pages())).collect()
     });
-    target.connect_to_stores().write_pages(upper.await).await?;
+    Writer::new(target).write(target, upper.await).await?;
     expect_no_other_writer(target, &plan.blueprints, true).await?;
     target.apply(Lane::Trees, 1, Vec::new()).await.map(drop)
+}
+
+struct Writer {
+    stores: StoreLinks,
+    lane: Lane,
+    turns: u64,
+}
+
+impl Writer {
+    fn new(target: &Target) -> Writer {
+        Writer { stores: target.connect_to_stores(), lane: Lane::Writer(rand::random()), turns: 0 }
+    }
+
+    /// After this, a cluster that lacks the pages takes no turn of this run. If its disks are put back before the
+    /// writer's own turn, the stores have restarted, and if afterwards, that turn is missing from the basis.
+    async fn write(mut self, target: &Target, images: Images) -> Result<Writer, Error> {
+        let Some(&(last, _)) = images.last() else { return Ok(self) };
+        loop {
+            let images = images.clone();
+            let writing =
+                tokio::spawn(async move { self.stores.write_pages(images).await.map(|()| self) });
+            self = writing.await.expect("it does not panic")?;
+            self.turns += 1;
+            target.apply(self.lane, self.turns, Vec::new()).await?;
+            if !self.stores.may_have_restarted(last).await? {
+                return Ok(self);
+            }
+        }
+    }
 }
 
 fn images_of(blueprints: &Blueprints, outcomes: &Outcomes, pieces: Vec<Piece>) -> Option<Images> {

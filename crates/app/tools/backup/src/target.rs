@@ -36,6 +36,8 @@ pub(crate) enum Lane {
     Log(u64),
     /// Its turns have all of the catalog but the last part.
     Catalog,
+    /// One for each writer of pages, in each run. A cluster that has one of its turns is no older than the pages before.
+    Writer(u64),
 }
 
 impl Lane {
@@ -45,6 +47,7 @@ impl Lane {
             Lane::Rows(file) => format!("lane rows {file:010}"),
             Lane::Trees => "lane trees".to_owned(),
             Lane::Catalog => "lane catalog".to_owned(),
+            Lane::Writer(name) => format!("writer {name:016x}"),
             Lane::Log(part) => format!("lane log {part:010}"),
         };
         name.as_bytes().into()

@@ -245,7 +245,8 @@ async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
         let series = place.0.new_series(Origin { cluster: ClusterId(1), start: Timestamp(0), tag });
         write(&series, 0..1, off_by(0)).await;
         series.write(&series.seal(File::Rows { base: 0, number: 0 }, pieces).await).await.unwrap();
-        let mut goal = Plan::choose(&place.0, Wish::Latest).await.unwrap().goal;
+        let mut goal =
+            Plan::choose(&place.0, Wish::Latest, &Default::default()).await.unwrap().goal;
         goal.manifest.row_files = 1;
         match Plan::check(&place.0, goal).await {
             Ok(_) => assert!(is_whole),
