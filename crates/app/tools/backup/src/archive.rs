@@ -2,9 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -19,6 +17,7 @@ use tidepool_base::{Change, ClusterId, Incarnation, Timestamp};
 use tidepool_net::Secret;
 use tidepool_server::Fingerprint;
 use tidepool_txn::RowKey;
+use tokio::time::Instant;
 
 use crate::commits::{Census, Holds, SeriesTag};
 use crate::history::Note;
@@ -29,6 +28,8 @@ use crate::{Error, envelope};
 const PUT_PATIENCE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: usize = 64 << 10;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a single backup bears with a place that has taken a file. Giving up may waste hours.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(15 * 60);
 const MOUNT_PATIENCE: Duration = Duration::from_secs(10);
 const MOUNT_POLL: Duration = Duration::from_millis(100);
 
@@ -134,7 +135,7 @@ pub(crate) struct Archive {
     directory: Option<PathBuf>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
-    has_taken_a_file: Arc<AtomicBool>,
+    took_a_file: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Archive {
@@ -162,7 +163,7 @@ impl Archive {
                 key,
                 directory: Some(place.into()),
                 outlasts_outages: false,
-                has_taken_a_file: Arc::default(),
+                took_a_file: Arc::default(),
             });
         };
         for (name, value) in std::env::vars_os() {
@@ -189,7 +190,7 @@ impl Archive {
             key,
             directory: None,
             outlasts_outages: false,
-            has_taken_a_file: Arc::default(),
+            took_a_file: Arc::default(),
         })
     }
 
@@ -297,8 +298,14 @@ impl Series {
         Some(Origin { cluster, start, tag })
     }
 
+    /// Whether a failure of the place is still to be waited out.
     pub fn outlasts_outages(&self) -> bool {
         self.archive.outlasts_outages
+            || self.took_a_file().is_some_and(|time| time.elapsed() < OUTAGE_PATIENCE)
+    }
+
+    fn took_a_file(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.archive.took_a_file.lock().expect("no holder panics")
     }
 
     fn path(&self, file: File) -> String {
@@ -349,7 +356,7 @@ impl Series {
         loop {
             let error = match tokio::time::timeout(patience, put()).await {
                 Ok(Ok(answer)) => {
-                    self.archive.has_taken_a_file.store(true, Relaxed);
+                    *self.took_a_file() = Some(Instant::now());
                     return Ok(answer);
                 }
                 Ok(Err(error)) => error,
@@ -358,10 +365,10 @@ impl Series {
             let may_pass = match error {
                 Error::Silent(_) | Error::Storage(object_store::Error::Generic { .. }) => true,
                 // At the start, a refusal is more likely of a wrong bucket or credential.
-                Error::Storage(_) => self.archive.has_taken_a_file.load(Relaxed),
+                Error::Storage(_) => self.took_a_file().is_some(),
                 _ => false,
             };
-            if !(may_pass && self.archive.outlasts_outages) {
+            if !(may_pass && self.outlasts_outages()) {
                 return Err(error);
             }
             tracing::warn!(%error, "cannot write to the archive; trying again");
@@ -539,6 +546,24 @@ mod tests {
         series.archive.for_puts =
             Arc::new(ThrottledStore::new(series.archive.store.clone(), silence));
         assert!(matches!(series.is_kept_from_rivals(0).await, Err(Error::Silent(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_single_backup_bears_with_a_busy_place_once_that_has_taken_a_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let place = directory.path().to_str().unwrap();
+        let series =
+            Archive::open(place, &KeyOptions::default(), true).unwrap().series("one".into());
+        let outlasts = async |seconds| {
+            let end = Instant::now() + Duration::from_secs(seconds);
+            let busy = || object_store::Error::Generic { store: "S3", source: "SlowDown".into() };
+            let put = async || if Instant::now() < end { Err(busy().into()) } else { Ok(()) };
+            series.persist_in_putting(0, put).await.is_ok()
+        };
+        assert!(!outlasts(5).await);
+        assert!(outlasts(0).await);
+        assert!(outlasts(600).await);
+        assert!(!outlasts(3600).await);
     }
 
     #[test]

@@ -47,7 +47,7 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    /// With `--follow`, repeats a check until the place has answered. It then fails only for a loss.
+    /// Repeats a check until the place has answered. It then fails only for a loss.
     pub async fn patiently<T>(
         &self,
         check: impl AsyncFn() -> Result<T, Error>,
