@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 888: 858 fixed, 9 refused, 8 left, 13 no bug.
+Of 894: 864 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -77,19 +77,23 @@ Of 888: 858 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
 | loss | [Some clones still took over the original's place](clone-still-takes-over-the-place.md) | fixed |
 | loss | [A clone that lacked nothing took over the original's place](clone-takes-over-the-place.md) | fixed |
+| loss | [A clone took the original's place, and restores gave its rows unasked](clone-takes-the-place-unnoticed.md) | fixed |
 | loss | [A promotion freed a prepared transaction's table, and a backup left one out](copies-forget-a-prepared-transactions-trees.md) | fixed |
 | loss | [A copy led to its original by the addresses on its disk](copy-led-to-the-original-by-its-disk.md) | fixed |
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A backup did not sync the entry of the directory that it made](new-place-was-not-synced.md) | fixed |
+| loss | [An orderly stop and a promotion lost acknowledged commits](orderly-stop-leaves-commits-unarchived.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
 | loss | [`promote` took over from a site that was still in use](promotion-beside-a-busy-first-site.md) | fixed |
 | loss | [A planned promotion dropped the commits of a backup that was under way](promotion-did-not-wait-for-a-new-base.md) | fixed |
+| loss | [A promotion and a restore only warned of commits that they did without](promotion-only-warns-of-later-commits.md) | fixed |
 | loss | [`promote` watched an abandoned folder, and asked for no consent](promotion-watched-an-abandoned-folder.md) | fixed |
 | loss | [A backup could not be restored after four million transaction ids](restore-fails-after-many-transaction-ids.md) | fixed |
 | loss | [Increments that also set long texts made a restore fail](restore-fails-on-increments-that-set-much.md) | fixed |
 | loss | [A restore went on in a cluster that was made anew](restore-goes-on-in-a-new-cluster.md) | fixed |
+| loss | [A restore missed that its disks were put back while it wrote pages](restore-misses-disks-put-back-among-pages.md) | fixed |
 | loss | [A restore overwrote the tables that a client had made meanwhile](restore-overwrites-a-clients-tables.md) | fixed |
 | loss | [One silent node stopped the archive for seconds](silent-node-holds-the-archive-back.md) | fixed |
 | loss | [A silent node kept its sessions when its cluster became a standby, or was promoted](silent-node-keeps-its-sessions.md) | fixed |
@@ -131,6 +135,7 @@ Of 888: 858 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A rolling restart broke the archive](rolling-restart-broke-the-archive.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
 | stop | [A backup that was away for seconds under load started a new folder](short-restart-under-load-broke-the-archive.md) | fixed |
+| stop | [A single backup gave up when its bucket was busy for seconds](single-backup-ends-at-a-short-outage.md) | fixed |
 | stop | [A standby needed its old folder to cross to a new one](standby-needs-the-old-folder-to-cross.md) | fixed |
 | stop | [A backup could wait a day for a silent bucket at its start](test-of-a-place-had-no-timeout.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
@@ -287,6 +292,7 @@ Of 888: 858 fixed, 9 refused, 8 left, 13 no bug.
 |---|---|---|
 | loss | [Advancing a slot hid that its consumer had lost commits](advance-hid-an-accepted-loss.md) | fixed |
 | loss | [After `accept-loss`, a subscriber silently skipped new commits](consumer-skipped-commits-after-an-accepted-loss.md) | fixed |
+| loss | [A slot's `failover` was accepted and ignored](failover-of-a-slot-is-ignored.md) | fixed |
 | loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
 | stop | [A deep row filter aborted each node that decoded it](row-filter-aborted-its-node.md) | fixed |
 | stop | [`statement_timeout` ended a replication stream](statement-timeout-ended-the-feed.md) | fixed |

@@ -176,7 +176,8 @@ fn pay_as_the_backup_dies(production: &Cluster, backup: Background, archive: &Pa
     rows(&mut production.connect(0), payment);
     let log = files(archive).pop().unwrap().join("log");
     let is_paid = |file: &PathBuf| {
-        file.extension().is_none() && file.metadata().is_ok_and(|it| it.len() > 50_000)
+        // One that is still being written has a "#" in its name.
+        !file.to_string_lossy().contains('#') && file.metadata().is_ok_and(|it| it.len() > 50_000)
     };
     eventually("the payment is archived", || files(&log).iter().any(is_paid));
     backup.pause();
