@@ -92,7 +92,7 @@ Its known items (K), warnings (W) and leads, and the 20 places where its documen
 | An update of a deferrable UNIQUE key lets FOR KEY SHARE in | open | Seen again. No script; listed as harmless, since no foreign key can refer to such a key. |
 | LOCK TABLE NOWAIT after a handover | fixed | `lock_ends.rs` passes; see `locks-end-one-by-one.md`. |
 | K50 by way of a split | not shown | 1,362 commits put back 30 rows too wide for their page, beside 36 pauses of 1.2 s. SKIP LOCKED found all 30 each time. |
-| The remainder of locks that end one by one | open | `taker_passes_the_row_of_an_ended_taker.py`. [A fix was built](../bugs/locks-end-one-by-one.md), and cut a queue of 600 workers to a tenth. |
+| The remainder of locks that end one by one | fixed later | [A first fix](../bugs/locks-end-one-by-one.md) cut a queue of 600 workers to a tenth. [The second](../bugs/taker-passed-an-ended-takers-row.md) does not. |
 | The remainder of clocks that differ | open | `clock_goes_back_after_a_full_restart.py`. The death of the one node that is ahead did not show it. |
 | Writers starve a queued LOCK ... IN EXCLUSIVE MODE | no bug | They pass only while it waits for those who were locking rows when it came. Beside 18 busy writers and lockers, 40 such locks took 90 ms at most. |
 | Under REPEATABLE READ, a foreign key's check passes after another unique column of the parent has changed | no bug | Seen again. The parent and the key that is referred to are there, and stay locked. A changed, moved or replaced key gave 40001, and no orphan was left. |

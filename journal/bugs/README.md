@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 894: 864 fixed, 9 refused, 8 left, 13 no bug.
+Of 897: 867 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -413,11 +413,14 @@ Of 894: 864 fixed, 9 refused, 8 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
+| wrong | [A cursor with FOR KEY SHARE omitted a row](key-share-cursor-omitted-a-row.md) | fixed |
 | wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
 | wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
+| wrong | [SKIP LOCKED and NOWAIT missed a change since the snapshot](skip-locked-missed-a-change.md) | fixed |
+| wrong | [A taker passed the row of a taker that had ended](taker-passed-an-ended-takers-row.md) | fixed |
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
 | stop | [A deferrable key's check waited for one who waited for it](deferrable-key-waited-for-its-own-waiter.md) | fixed |

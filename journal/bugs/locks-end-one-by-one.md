@@ -20,7 +20,7 @@ has just read, before that holder's client has been answered. The same holds for
 `locks/taker_passes_the_row_of_an_ended_taker.py` shows the first, with lost packets. Having every take ask was tried, and the case then did not show in 55 tries, where it had in 2 of 33.
 But a take then asks every worker that holds a job ahead of it. With 600 workers who each held a job for 50 ms, the queue fell from 6,400 jobs a second to 580, and with 48 who did not
 by a third (a debug build on four busy cores). One paused worker's node would also stop all takers. That was judged worse than a job that is passed once. A taker whose transaction has read something pays this already.
-A worker that leaves its job could instead tell the row's owner just before it commits. That was not built.
+A worker that leaves its job could instead tell the row's owner just before it commits. That was [built later](taker-passed-an-ended-takers-row.md).
 
 The question to a paused holder's node waits until it is evicted: with a pause of 0.7 s, NOWAIT took 0.7 s. A time limit was rejected. A holder that has ended answers by its
 release alone, so silence can't tell it from an open one, and the wrong answer would be back whenever a release or a sync is slow.

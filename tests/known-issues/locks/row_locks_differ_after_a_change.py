@@ -1,9 +1,8 @@
-"""Two answers about a row that another transaction has changed differ from PostgreSQL's.
+"""A row that another transaction has changed, so that it no longer matches, is not left locked as in PostgreSQL.
 
-Causes: the owner refuses an increment whose guard fails, and grants no lock, whether or not it has waited.
-And only a granted lock tells when its row was written, so a busy row's change since the snapshot goes unnoticed.
+Cause: the owner refuses an increment whose guard fails, and grants no lock, whether or not it has waited.
 
-Should: the row that was waited for stays locked, and both NOWAIT and SKIP LOCKED get 40001.
+Should: the row that was waited for stays locked.
 """
 
 import time
@@ -27,32 +26,12 @@ def after_a_wait(value):
         same("a try of the row", holder.query("select from t for update nowait")[-1].state, "55P03")
 
 
-def after_the_snapshot(option, is_held=True):
-    with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
-        holder, asker = cluster.connect(), cluster.connect()
-        holder.ok(TABLE)
-        asker.ok("begin isolation level repeatable read; select")
-        holder.ok("update t set n = 1")
-        if is_held:
-            holder.ok("begin; select from t for update")
-        same("the error", asker.query(f"select from t for update {option}")[-1].state, "40001")
-
-
 def no_longer_matches():
     after_a_wait(1)
 
 
-def nowait():
-    after_the_snapshot("nowait")
-
-
-def skip_locked():
-    after_the_snapshot("skip locked")
-
-
 def control():
     after_a_wait(0)
-    after_the_snapshot("nowait", is_held=False)
 
 
-main(no_longer_matches, nowait, skip_locked, control)
+main(no_longer_matches, control)

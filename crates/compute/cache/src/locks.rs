@@ -590,8 +590,8 @@ impl LockTable {
     }
 
     /// The same for an [`Action::LockFirst`], which must not pass over a row whose insert or update
-    /// has been acknowledged. But it waits for no one who only takes rows, or a busy queue would stand still.
-    /// The exception is a taker that may have learnt of their ends.
+    /// has been acknowledged, or whose holder has ended. But it waits for no one who only takes rows, or a busy queue
+    /// would stand still. The exception is a taker that may have learnt of their ends within its own transaction.
     pub fn admit_taker(
         &mut self,
         operation: Operation,
@@ -604,8 +604,11 @@ impl LockTable {
                 BTreeSet::from_iter(self.locks.holders_in(&passed).map(|it| it.transaction));
             return self.admit(operation, |it| holders.contains(&it.transaction), outbox);
         }
-        let matters = |holder: &Holder| !holder.only_takes && holder.mode != LockMode::Delete;
-        if self.locks.writers_in(&passed).any(matters) {
+        let Action::LockFirst { mode, .. } = operation.action else { unreachable!() };
+        let matters = |holder: &Holder| {
+            !holder.only_takes && (holder.mode.writes() || holder.mode.conflicts_with(mode))
+        };
+        if self.locks.holders_in(&passed).any(matters) {
             return self.admit(operation, matters, outbox);
         }
         Some(operation)

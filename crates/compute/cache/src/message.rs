@@ -415,14 +415,11 @@ impl Operation {
             Action::Lock { key, want: Want { outwaits_ended: true, .. }, .. } => {
                 (KeyRange::only(key.clone()), Sight::EndedBefore(self.transaction, self.ticket))
             }
-            Action::LockFirst { range, outwaits_ended: true, .. } => {
+            Action::LockFirst { range, .. } => {
                 (range.clone(), Sight::EndedBefore(self.transaction, self.ticket))
             }
             Action::Lock { key, .. } => {
                 (KeyRange::only(key.clone()), Sight::KnownBefore(self.transaction, self.ticket))
-            }
-            Action::LockFirst { range, .. } => {
-                (range.clone(), Sight::KnownBefore(self.transaction, self.ticket))
             }
             other => unreachable!("{other:?} waits for no writer"),
         }

@@ -27,7 +27,7 @@ pub struct Holder {
     pub mode: LockMode,
     pub is_brief: bool,
 
-    /// It took the row from the head of a queue, or claims the key in order to delete it.
+    /// It took the row from the head of a queue, or then deletes it, or claims the key in order to delete it.
     pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
     pub is_chained: bool,
@@ -172,6 +172,8 @@ impl RowLocks {
                 if matches!(want.premise, Premise::Peek) {
                     return Some(Outcome::Granted(Some(row)));
                 }
+                let has_taken = |it: &Holder| it.only_takes && it.transaction == transaction;
+                holder.only_takes = want.may_take_row() && self.holders.iter().any(has_taken);
                 outcome = self.grant_with(row, want);
             }
             Premise::Successor { forecast, may_follow, .. } => {

@@ -263,6 +263,29 @@ fn a_waiter_does_not_keep_later_transactions_from_promising_their_last_draw() {
     assert!(promises());
 }
 
+/// Until then other takers pass its row without asking whether it has ended.
+#[test]
+fn a_taker_locks_a_row_again_before_it_ends_unless_the_row_goes_with_it() {
+    let requests_to_end = |deletes: bool, commits: bool| {
+        let engine = bank();
+        let taker = begin(&engine);
+        now(taker.view().lock_first(TREE, KeyRange::default(), LockMode::Delete, 1)).unwrap();
+        if deletes {
+            taker.delete(&key(1)).unwrap();
+        }
+        taker.put(&key(3), row(0)).unwrap();
+        let before = engine.requests();
+        if commits {
+            now(taker.commit()).unwrap()
+        } else {
+            now(taker.let_go())
+        }
+        engine.requests() - before
+    };
+    assert_eq!(requests_to_end(false, true), requests_to_end(true, true) + 1);
+    assert_eq!(requests_to_end(true, false), requests_to_end(true, true));
+}
+
 #[test]
 fn a_savepoint_releases_only_later_locks() {
     let engine = bank();

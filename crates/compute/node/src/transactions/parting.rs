@@ -6,7 +6,7 @@
 //!
 //! A row that was written needs none of this, since a statement reads a row before it tries its lock,
 //! and a read waits for the install. The exception is the head of a queue, which is not read first. A taker waits for
-//! no other taker and for no deleter, so those wait for the install of any row that they held and have left there.
+//! no other taker, so one waits for the install of any row that it held and has left there.
 //!
 //! [`Request::LetGo`]: tidepool_protocol::Request::LetGo
 

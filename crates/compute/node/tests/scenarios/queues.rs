@@ -4,7 +4,7 @@ use tidepool_base::{Change, KeyRange, TransactionId};
 use tidepool_cache::Placement;
 use tidepool_protocol::{LockMode, Premise, Reply, Request, WaitPolicy, Write};
 
-use crate::cluster::{Cluster, TREE, commit, delete, lock, put, value_of};
+use crate::cluster::{Cluster, TREE, commit, delete, key, lock, put, value_of};
 
 /// Jobs 0 to 199 lay on about twenty leaves. Those from 190 on are left, and node 1 knows it.
 fn drained_queue() -> Cluster {
@@ -83,7 +83,46 @@ fn an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again() 
     assert_eq!(take_on(&mut cluster, owner).1, 7);
 }
 
-/// A taker passes a deleter's row without waiting for its install.
+#[test]
+fn a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way() {
+    let take = |mode| Request::LockFirst { tree: TREE, range: KeyRange::default(), mode, count: 1 };
+    let own_up = Request::TryAcquire(vec![(key(0), LockMode::ForUpdate, Premise::Any)]);
+    for requests in [
+        vec![lock(0, LockMode::Share, WaitPolicy::Wait)],
+        vec![lock(0, LockMode::Delete, WaitPolicy::Wait)],
+        vec![take(LockMode::Delete), own_up],
+    ] {
+        let mut cluster = Cluster::start(2, |it| it.cache.placement = Placement::Operations);
+        cluster.commit(2, [put(0, 0), put(1, 1)]);
+        cluster.rest();
+        let owner = cluster.owner_of_first_leaf();
+        let holder = cluster.begin(3 - owner);
+        requests.into_iter().for_each(|request| drop(cluster.ask(holder, request).unwrap()));
+        cluster.slow_link = Some((3 - owner, owner));
+        cluster.end(holder);
+        let taker = cluster.begin(owner);
+        cluster.submit(taker, take(LockMode::ForUpdate));
+        (0..20).for_each(|_| cluster.step());
+        cluster.slow_link = None;
+        let Ok(Reply::Scanned { rows, .. }) = cluster.answer(taker) else { panic!("no job") };
+        assert_eq!(value_of(rows.iter().next().unwrap().1), 0);
+    }
+}
+
+#[test]
+fn a_taker_asks_nothing_of_one_that_has_taken_a_job_and_deleted_it() {
+    let mut cluster = Cluster::start(2, |it| it.cache.placement = Placement::Operations);
+    cluster.commit(2, [put(0, 0), put(1, 1)]);
+    cluster.rest();
+    let owner = cluster.owner_of_first_leaf();
+    let (worker, range, mode) =
+        (cluster.begin(3 - owner), KeyRange::default(), LockMode::ForUpdate);
+    cluster.ask(worker, Request::LockFirst { tree: TREE, range, mode, count: 1 }).unwrap();
+    cluster.ask(worker, lock(0, LockMode::Delete, WaitPolicy::Wait)).unwrap();
+    cluster.deaf = vec![3 - owner];
+    assert_eq!(take_on(&mut cluster, owner).1, 1);
+}
+
 #[test]
 fn a_job_that_was_deleted_and_put_back_is_free_when_its_writer_has_let_go() {
     let mut cluster = Cluster::start(2, |config| config.cache.placement = Placement::Operations);

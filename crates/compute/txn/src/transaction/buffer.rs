@@ -66,6 +66,8 @@ pub(super) struct Slot {
     pub is_known_present: bool,
     /// Its lock has been counted as a read of a SERIALIZABLE transaction.
     pub is_read: bool,
+    /// It was locked at the head of a queue, where other takers pass it without asking.
+    pub is_taken: bool,
     /// How many of its increments may overlap with those of open transactions: none, or all.
     pub deferred_increments: u8,
     pub uses: Uses,
@@ -275,6 +277,7 @@ impl Buffer {
             had_row: false,
             is_known_present: false,
             is_read: false,
+            is_taken: false,
             deferred_increments: 0,
             uses: Uses::default(),
             premise: None,
@@ -388,7 +391,7 @@ impl Buffer {
     pub fn forget_lock(&mut self, position: usize) {
         self.edit(position, |slot| {
             (slot.requested_at, slot.mode, slot.committed) = (None, None, None);
-            (slot.is_known_present, slot.is_read, slot.uses) = Default::default();
+            (slot.is_known_present, slot.is_read, slot.is_taken, slot.uses) = Default::default();
         });
     }
 

@@ -35,6 +35,9 @@ impl Transaction {
         if self.state().attempt.midway.is_some() && self.state().attempt.premises.is_following {
             self.leave_chains().await?;
         }
+        if self.state().has_taken {
+            Box::pin(self.own_up_to_taken_rows(true)).await;
+        }
         let leaves_locks = self.state().leaves_locks();
         self.send_commit(self.take_commit(), leaves_locks).await
     }
@@ -149,6 +152,7 @@ impl Transaction {
             || self.state().attempt.inherited.is_some()
             || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
         if may_hold_locks && !self.is_rehearsing() {
+            Box::pin(self.own_up_to_taken_rows(false)).await;
             Box::pin(self.await_releases()).await;
         }
         self.rollback();
@@ -157,10 +161,15 @@ impl Transaction {
     /// Nothing can go wrong any more, and no interrupt stops this.
     pub(super) async fn await_releases(&self) {
         if !self.state().ended {
-            let Shared { engine, id, .. } = &*self.0;
-            engine.submit(*id, Request::LetGo);
-            _ = poll_fn(|context| engine.poll_reply(*id, context)).await;
+            self.ask_regardless(Request::LetGo).await;
         }
+    }
+
+    /// For a request that waits for no lock. It is made though the transaction has failed or is interrupted.
+    pub(super) async fn ask_regardless(&self, request: Request) {
+        let Shared { engine, id, .. } = &*self.0;
+        engine.submit(*id, request);
+        _ = poll_fn(|context| engine.poll_reply(*id, context)).await;
     }
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.

@@ -17,6 +17,11 @@ fn marks_of(row: &RowKey) -> [RowKey; 2] {
     [RowKey::MOVED, RowKey::DELETED].map(|mark| row.marked(mark))
 }
 
+/// Those that a change leaves if it conflicts with [`LockMode::KeyShare`].
+fn marks_against_key_share(row: &RowKey) -> [RowKey; 4] {
+    [RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED, RowKey::SEIZED].map(|mark| row.marked(mark))
+}
+
 impl State {
     /// If so, it locks none of the tree's rows by a shortcut.
     pub(super) fn has_awaited_in(&self, tree: TreeId) -> bool {
@@ -89,6 +94,14 @@ impl Transaction {
         Reply::Refused
     }
 
+    /// Whether any of these keys has been committed to after `snapshot`. It waits for no open transaction.
+    async fn is_any_newer(&self, rows: Vec<RowKey>, snapshot: Timestamp) -> Result<bool> {
+        match self.request_raw(Request::Read { rows, snapshot, is_guess: true }).await {
+            Err(EngineError::WrongGuess) => Ok(true),
+            outcome => outcome.map(|_| false),
+        }
+    }
+
     async fn is_marked_after(&self, row: &RowKey, since: Timestamp) -> Result<bool> {
         Ok(self.last_written(marks_of(row).into()).await?.into_iter().any(|at| at > since))
     }
@@ -119,6 +132,22 @@ impl View {
     /// Whether a holder of FOR UPDATE has changed this locked row since the snapshot.
     pub async fn was_seized(&self, row: &RowKey) -> Result<bool> {
         Ok(self.were_written([row.marked(RowKey::SEIZED)]).await? == [true])
+    }
+
+    /// Whether a commit since the snapshot has changed the row in a way that conflicts with `mode`. It needs no lock.
+    pub(super) async fn is_outdated_for(&self, row: &RowKey, mode: LockMode) -> Result<bool> {
+        let keys = match mode {
+            LockMode::KeyShare => marks_against_key_share(row).into(),
+            _ => vec![row.clone()],
+        };
+        self.transaction().is_any_newer(keys, self.snapshot().await?).await
+    }
+
+    /// For a row that the transaction has rewritten: whether others had updated it first, after the snapshot, and none
+    /// in conflict with [`LockMode::KeyShare`].
+    pub async fn had_only_plain_updates(&self, row: &RowKey) -> Result<bool> {
+        Ok(self.is_outdated_for(row, LockMode::Share).await?
+            && self.were_written(marks_against_key_share(row)).await? == [false; 4])
     }
 
     /// For a row that has moved. If the transaction runs again, no other row under this key passes for it.
@@ -194,10 +223,9 @@ impl View {
             awaited.map(|it| it.since).min().filter(|_| is_another)
         };
         let Some(snapshot) = since else { return Ok(()) };
-        let read = Request::Read { rows: vec![entry.clone()], snapshot, is_guess: true };
-        match transaction.request_raw(read).await {
-            Err(EngineError::WrongGuess) => Err(EngineError::ConcurrentUpdate),
-            outcome => outcome.map(drop),
+        match transaction.is_any_newer(vec![entry.clone()], snapshot).await? {
+            true => Err(EngineError::ConcurrentUpdate),
+            false => Ok(()),
         }
     }
 

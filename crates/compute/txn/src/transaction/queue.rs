@@ -1,9 +1,10 @@
 //! NOWAIT, and SKIP LOCKED without a round trip for each row that is skipped.
 
-use tidepool_base::{KeyRange, RowBatch, Shortcut, Timestamp, TreeId};
+use tidepool_base::{Change, KeyRange, RowBatch, Shortcut, Timestamp, TreeId};
 
-use super::{Isolation, Locked, Result, View};
-use crate::{EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
+use super::buffer::Slot;
+use super::{Isolation, Locked, Result, Transaction, View};
+use crate::{EngineError, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy};
 
 /// Has `ask` make a [`Request::Lock`] of the rows, or one of each if they are too wide for that. It `keep`s a part of each answer.
 pub async fn lock_at_any_width<T, E>(
@@ -22,6 +23,28 @@ pub async fn lock_at_any_width<T, E>(
     Ok(kept)
 }
 
+impl Transaction {
+    /// Comes before its end. A taker passes the rows of other takers without asking whether those have ended, or each
+    /// would wait for all the commits ahead of it. So the rows that stay in their queue first get an ordinary lock too.
+    ///
+    /// **Invariant.** No one can learn of a taker's end while a row that outlasts it has only a taker's lock.
+    pub(super) async fn own_up_to_taken_rows(&self, commits: bool) {
+        let stays = |slot: &&Slot| !commits || !matches!(slot.newest(), Some((_, Change::Delete)));
+        let lock = |slot: &Slot| {
+            Some((slot.row.clone(), slot.mode?.min(LockMode::ForUpdate), Premise::Any))
+        };
+        let locks: Vec<_> = {
+            let state = self.state();
+            let taken = state.buffer.slots().iter().filter(|it| it.is_taken && !state.ended);
+            taken.filter(stays).filter_map(lock).collect()
+        };
+        if !locks.is_empty() {
+            // Whatever fails this has ended its locks, or will fail its commit.
+            self.ask_regardless(Request::TryAcquire(locks)).await;
+        }
+    }
+}
+
 impl View {
     /// [`Self::lock`], where the client will learn that the key was busy. A transaction's locks end together, so one
     /// whose release is only on its way does not count.
@@ -35,12 +58,17 @@ impl View {
             Ok(None) | Err(EngineError::WouldWait) => {}
             outcome => return outcome,
         }
-        match Box::pin(self.probe(vec![row.clone()], mode)).await?[0] {
-            None if wait == WaitPolicy::Fail => return Err(EngineError::WouldWait),
-            None => return Ok(None),
-            Some(_) => {}
+        if Box::pin(self.probe(vec![row.clone()], mode)).await?[0].is_some() {
+            match Box::pin(self.lock(row, mode, wait)).await {
+                Ok(None) | Err(EngineError::WouldWait) => {}
+                outcome => return outcome,
+            }
         }
-        Box::pin(self.lock(row, mode, wait)).await
+        // The holder has a later version. That of the snapshot is free, and can't be had.
+        if self.is_repeatable() && Box::pin(self.is_outdated_for(row, mode)).await? {
+            return Err(EngineError::ConcurrentUpdate);
+        }
+        if wait == WaitPolicy::Fail { Err(EngineError::WouldWait) } else { Ok(None) }
     }
 
     /// For each key that is free, whether it has a row.
@@ -86,6 +114,7 @@ impl View {
             // Any snapshot that is taken after the lock sees this row.
             let locked = LockedRow { row: Some(row.into()), changed: Timestamp::ZERO };
             state.record_lock(position, mode, locked);
+            state.buffer.slot(position).is_taken = true;
             taken.push(position);
         }
         // One from before may not, and only an ordinary lock tells when the row was written.

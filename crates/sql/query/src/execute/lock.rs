@@ -463,6 +463,11 @@ pub async fn keep_to_snapshot(
     table: &Table,
     view: &View,
 ) -> Result<()> {
+    // A row is passed over only if the transaction has itself replaced the snapshot's version.
+    if locked.rewritten && view.has_snapshot() && view.had_only_plain_updates(at).await? {
+        (locked.row, locked.rewritten) = (view.get(at).await?, false);
+        return Ok(());
+    }
     let Some(newer) = view.newer_version(at) else {
         // The lock may have passed a writer whose commit turns out to be in the snapshot. Only a read waits for that.
         let may_be_older = view.transaction().lock_held(at) == Some(LockMode::KeyShare);
