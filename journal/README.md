@@ -130,6 +130,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The node is the unit](the-node-is-the-unit.md)
 - [What helped on separate machines, and what did not](separate-machines.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [Measures that noise can't spoil](measures-against-noise.md)
 - [The first figures from separate machines](first-scaling-figures.md)
 
 ## SQL

@@ -50,6 +50,9 @@ class Step:
         """An abridged result has only the sum. So it is with frames."""
         return sum(self.cost(name, *roles) for name in ("user_us", "kernel_us", "cpu_us"))
 
+    def instructions(self) -> float:
+        return self.cost("instructions", "nodes", "postgres")
+
     def endurance(self) -> str:
         """Whether the rate of a long step lasted. A collapse can take half a minute to begin, and hide in a mean."""
         rates = [second["tps"] for second in self.timeline]

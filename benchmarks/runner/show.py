@@ -51,5 +51,5 @@ def cpu_and_counts(step: Step) -> str:
     parts = [f"{label} {count:.3g}" for label, count in counts.items() if count >= 0.001]
     if calls := [f"{count:.1f}" for role in SERVERS if (count := step.cost("system_calls", role))]:
         parts.append(f"system calls {'+'.join(calls)}")
-    parts += [f"instructions {count:,.0f}" for count in [step.cost("instructions", "nodes", "postgres")] if count]
+    parts += [f"instructions {count:,.0f}" for count in [step.instructions()] if count]
     return f"µs (user+kernel): {', '.join(cpu)}  {', '.join(parts)}".rstrip()

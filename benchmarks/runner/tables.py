@@ -59,8 +59,9 @@ def costs(results: list[Result]) -> str:
         "Socket writes": lambda step: step.cost("link_writes", "nodes"),
         "Log appends": lambda step: step.cost("log_appends", "nodes"),
         "System calls": lambda step: step.cost("system_calls"),
-        "Instructions": lambda step: step.cost("instructions", "nodes", "postgres"),
     }
+    if any(step.instructions() for result in results for step in result.steps):
+        columns["Instructions"] = Step.instructions
     rows = []
     for (case, server), runs in group(it for it in results if not it.is_batch() and not it.failures()).items():
         middles = (median(column(run.best()) for run in runs) for column in columns.values())

@@ -36,15 +36,6 @@ CREATE INDEX ON history (h_w_id);
 CREATE INDEX ON history (h_c_w_id);
 CREATE INDEX ON orders (o_w_id, o_d_id, o_c_id, o_id);
 
-CREATE OR REPLACE FUNCTION uniform(low int, high int) RETURNS int LANGUAGE sql
-    AS 'SELECT low + floor(random() * (high - low + 1))::int';
-CREATE OR REPLACE FUNCTION letters(low int, high int) RETURNS text LANGUAGE sql
-    AS 'SELECT left(repeat(md5(random()::text), 1 + high / 32), uniform(low, high))';
-CREATE OR REPLACE FUNCTION brand() RETURNS text LANGUAGE sql
-    AS $$SELECT CASE WHEN random() < 0.1 THEN 'ORIGINAL' || letters(18, 42) ELSE letters(26, 50) END$$;
-CREATE OR REPLACE FUNCTION last_name(n int) RETURNS text LANGUAGE sql
-    AS $$SELECT s[n / 100 + 1] || s[n / 10 % 10 + 1] || s[n % 10 + 1]
-         FROM (SELECT '{BAR,OUGHT,ABLE,PRI,PRES,ESE,ANTI,CALLY,ATION,EING}'::text[]) syllables (s)$$;
-
-INSERT INTO item SELECT i, uniform(1, 10000), letters(14, 24), uniform(100, 10000) / 100.0, brand()
+\ir values.sql
+INSERT INTO item SELECT i, 1 + floor(random() * 10000)::int, left(:letters, 14 + floor(random() * 11)::int), 1 + random() * 99, :brand
 FROM generate_series(1, 100000) i;

@@ -13,7 +13,7 @@ from pathlib import Path
 from tempfile import TemporaryFile
 
 from .. import processes
-from ..cases import HERE, ROOT, BenchmarkError
+from ..cases import ROOT, BenchmarkError
 from ..costs import SYSTEM_CALL_SECONDS, SystemCalls
 from ..results import Step
 from ..trial import CACHE
@@ -136,9 +136,9 @@ class Tpcc(Foreign):
             build = ["go", "build", "-C", source, "-buildvcs=false", "-o", str(self.PROGRAM), "./cmd/go-tpc"]
             processes.run(build, os.environ | {"GOEXPERIMENT": "jsonv2"})  # as its Makefile does
         self.trial.do("tpcc/schema.sql")
-        script, warehouses = (HERE / "tpcc/warehouse.sql").read_text(), int(self.case.number("warehouses"))
+        numbers = range(1, int(self.case.number("warehouses")) + 1)
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(lambda it: self.trial.sql(f"\\set w {it + 1}\n{script}", it), range(warehouses)))
+            list(pool.map(lambda it: self.trial.sql(f"\\set w {it}\n\\i tpcc/warehouse.sql", it), numbers))
         self.trial.sql("VACUUM ANALYZE")
 
     def commands(self, clients: int, seconds: int) -> list[list[str]]:
