@@ -59,6 +59,16 @@ def log_in(trial: Trial, clients: int, uses_tls: bool) -> None:
         raise BenchmarkError("a client failed")
 
 
+def time_operator(trial: Trial, logins: int) -> str:
+    """A superuser runs psql so many times, one after the other."""
+    times = []
+    for _ in range(logins):
+        began = time.monotonic()
+        processes.run(["psql", "-Xc", "SELECT"], trial.environment() | {"PGSSLMODE": "require"})
+        times.append(time.monotonic() - began)
+    return f"the operator's slowest login {max(times):.2f} s"
+
+
 def workload(trial: Trial, verb: str) -> list[str]:
     endpoints = trial.variables()["endpoints"]
     return [str(trial.generator), "workload", verb, f"--endpoints={endpoints}", f"--database={FLOOD_DATABASE}"]

@@ -36,6 +36,8 @@ pub struct Arrival {
     pub(crate) place: Place,
     /// For the whole login.
     pub(crate) deadline: Instant,
+    /// It is no part of a storm, and is not to wait behind one.
+    pub goes_ahead: bool,
 }
 
 impl Arrival {
@@ -46,13 +48,8 @@ impl Arrival {
 }
 
 impl Server {
-    /// `None` if the client wants no session, or has been turned away. The work of a handshake waits for `before_tls`.
-    pub async fn greet(
-        &self,
-        stream: TcpStream,
-        courier: Option<&dyn Courier>,
-        before_tls: impl AsyncFn(),
-    ) -> Option<Arrival> {
+    /// `None` if the client wants no session, or has been turned away.
+    pub async fn greet(&self, stream: TcpStream, courier: Option<&dyn Courier>) -> Option<Arrival> {
         let (place, address) = (self.lobby.enter()?, stream.peer_addr().ok()?);
         _ = stream.set_nodelay(true);
         _ = keepalive::configure(&stream, Keepalive::default());
@@ -60,12 +57,7 @@ impl Server {
         let socket = Socket::new(Stream::Left(stream));
         let patience = Duration::from_secs(self.options.login_timeout_seconds.min(u32::MAX.into()));
         let deadline = Instant::now() + patience;
-        let before_tls = async || {
-            place.apply();
-            before_tls().await
-        };
-        let opening =
-            timeout_at(deadline, self.first_words(&socket, &mut input, courier, before_tls));
+        let opening = timeout_at(deadline, self.first_words(&socket, &mut input, courier, &place));
         let outcome = match contain_future(pin!(place.keep_for(opening))).await {
             Ok(outcome) => outcome?.unwrap_or_else(|_| Err(too_slow())),
             Err(panic) => Err(self.report(panic)),
@@ -79,7 +71,18 @@ impl Server {
             Ok(Some(startup_packet)) => {
                 place.apply();
                 let socket = socket.detach().ok()?;
-                Some(Arrival { socket, input, startup_packet, address, place, deadline })
+                let is_superuser =
+                    user_in(&startup_packet).is_some_and(|it| self.sessions.is_known_superuser(it));
+                let goes_ahead = place.join_kind(&startup_packet, is_superuser);
+                Some(Arrival {
+                    socket,
+                    input,
+                    startup_packet,
+                    address,
+                    place,
+                    deadline,
+                    goes_ahead,
+                })
             }
             // Health checks hang up half way.
             Err(error) if error.state == SqlState::CONNECTION_FAILURE => None,
@@ -97,11 +100,11 @@ impl Server {
         socket: &Socket,
         input: &mut Input,
         courier: Option<&dyn Courier>,
-        before_tls: impl AsyncFn(),
+        place: &Place,
     ) -> Result<Option<Vec<u8>>> {
         let is_direct = socket.peek().await.map_err(lost)? == Some(TLS_HANDSHAKE);
         if is_direct {
-            before_tls().await;
+            place.apply();
             socket.start_tls(self.tls.config.clone()).map_err(lost)?;
         }
         let mut asked_before = Vec::new();
@@ -124,7 +127,7 @@ impl Server {
                     }
                     let starts_tls = request == TLS_REQUEST && !is_direct;
                     if starts_tls {
-                        before_tls().await;
+                        place.apply();
                     }
                     socket.write_all(if starts_tls { b"S" } else { b"N" }).await.map_err(lost)?;
                     if starts_tls {
@@ -149,6 +152,12 @@ impl Server {
             }
         }
     }
+}
+
+fn user_in(startup_packet: &[u8]) -> Option<&str> {
+    let mut fields = Reader(startup_packet.get(4..)?);
+    std::iter::from_fn(|| Some((fields.string().ok()?, fields.string().ok()?)))
+        .find_map(|(name, value)| (name == "user").then_some(value))
 }
 
 /// Reads a length that counts itself, and returns what it covers.

@@ -5,8 +5,11 @@
 //! makes way. A client that logs in at an ordinary pace is never that one.
 //!
 //! But a busy node itself keeps logins waiting for seconds. So those that have asked to log in, the *applicants*, have room of their own.
+//! And a storm is many applicants with one startup packet, so one that has few of its kind is let *ahead* of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -19,6 +22,8 @@ const MOST_APPLICANTS: usize = 8192;
 const RESERVED_DESCRIPTORS: usize = 2048;
 /// However few descriptors there are, clients that have logged in leave these for those who try to.
 const LEAST_SPARE_SOCKETS: usize = 16;
+/// How many of one kind may be ahead, and how many in all. The second does not bind superusers.
+const MOST_AHEAD: (usize, usize) = (4, 32);
 
 pub(crate) struct Lobby {
     max_sockets: usize,
@@ -35,11 +40,24 @@ struct Occupants {
     strangers: BTreeMap<u64, Arc<Notify>>,
     /// Those of them that are no applicants.
     silent: BTreeSet<u64>,
+    /// Those that have sent their startup packet, with its hash. And for each hash, how many.
+    kinds: HashMap<u64, u64>,
+    crowds: HashMap<u64, usize>,
+    ahead: BTreeSet<u64>,
 }
 
 impl Occupants {
     fn strike_off(&mut self, arrival: u64) -> Option<Arc<Notify>> {
         self.silent.remove(&arrival);
+        self.ahead.remove(&arrival);
+        if let Some(kind) = self.kinds.remove(&arrival)
+            && let Entry::Occupied(mut crowd) = self.crowds.entry(kind)
+        {
+            *crowd.get_mut() -= 1;
+            if *crowd.get() == 0 {
+                crowd.remove();
+            }
+        }
         self.strangers.remove(&arrival)
     }
 }
@@ -105,6 +123,21 @@ impl Place {
         self.lobby.occupants.lock().silent.remove(&self.arrival);
     }
 
+    /// Comes once, after [`Self::apply`]. Says whether it may go ahead of those that wait. Its user is only a claim so far.
+    pub fn join_kind(&self, startup_packet: &[u8], is_superuser: bool) -> bool {
+        let occupants = &mut *self.lobby.occupants.lock();
+        if !occupants.strangers.contains_key(&self.arrival) {
+            return false;
+        }
+        let kind = occupants.crowds.hasher().hash_one(startup_packet);
+        occupants.kinds.insert(self.arrival, kind);
+        let crowd = occupants.crowds.entry(kind).or_default();
+        *crowd += 1;
+        *crowd <= MOST_AHEAD.0
+            && (is_superuser || occupants.ahead.len() < MOST_AHEAD.1)
+            && occupants.ahead.insert(self.arrival)
+    }
+
     /// The login is over, so the socket need not make way any more.
     pub fn settle(&self) {
         self.lobby.occupants.lock().strike_off(self.arrival);
@@ -134,5 +167,26 @@ mod tests {
         drop(silent);
         let _more = [applicant(), applicant()];
         assert_eq!(waiting(), [3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn only_the_few_go_ahead_of_a_storm() {
+        let lobby = Lobby::new(100);
+        let mut places = Vec::new();
+        let mut goes_ahead = |packet: usize, is_superuser| {
+            places.extend(lobby.enter());
+            places.last().unwrap().join_kind(&packet.to_be_bytes(), is_superuser)
+        };
+        assert_eq!((0..50).filter(|_| goes_ahead(0, true)).count(), MOST_AHEAD.0);
+        assert_eq!(
+            (1..50).filter(|&it| goes_ahead(it, false)).count(),
+            MOST_AHEAD.1 - MOST_AHEAD.0
+        );
+        assert!(goes_ahead(50, true));
+        places.iter().for_each(Place::settle);
+        let occupants = lobby.occupants.lock();
+        assert!(
+            occupants.crowds.is_empty() && occupants.kinds.is_empty() && occupants.ahead.is_empty()
+        );
     }
 }

@@ -286,7 +286,7 @@ impl Worker {
 
     /// Serves one client until either side ends the connection, all on this thread.
     pub async fn serve(self: Rc<Self>, stream: TcpStream, turnstile: Option<&dyn Turnstile>) {
-        if let Some(arrival) = self.server.greet(stream, None, async || ()).await {
+        if let Some(arrival) = self.server.greet(stream, None).await {
             self.serve_arrival(arrival, turnstile).await;
         }
     }
@@ -315,7 +315,7 @@ impl Worker {
         arrival: Arrival,
         turnstile: Option<&'a dyn Turnstile>,
     ) -> Option<impl Future<Output = ()> + use<'a>> {
-        let Arrival { socket, mut input, startup_packet, address, place, deadline } = arrival;
+        let Arrival { socket, mut input, startup_packet, address, place, deadline, .. } = arrival;
         let output = match socket.attach() {
             Ok(socket) => Rc::new(Output::new(socket, self.server.sessions.clone())),
             Err(error) => {

@@ -46,6 +46,8 @@ pub struct NodeSessions {
     /// How many more transactions it may prepare before it counts those of the cluster again.
     pub(crate) preparing_credit: AtomicI32,
     pub(crate) blocked_upgrades: crate::upgrade::BlockedSteps,
+    /// Their names, as of the last login.
+    superusers: Mutex<Vec<String>>,
     /// Each thread's.
     pub(crate) statistics: Mutex<Vec<Arc<statistics::Table>>>,
 }
@@ -74,12 +76,18 @@ impl NodeSessions {
             first_process_id: AtomicI32::new(1 << OWN_ID_BITS),
             signals_in_flight: Semaphore::new(MAX_SIGNALS_IN_FLIGHT),
             blocked_upgrades: Default::default(),
+            superusers: Mutex::new(vec![tidepool_catalog::DATABASE.to_owned()]),
             statistics: Mutex::default(),
         })
     }
 
     pub fn count(&self) -> usize {
         self.registered.lock().len()
+    }
+
+    /// It may be out of date, and so is good only for deciding who waits for whom.
+    pub fn is_known_superuser(&self, name: &str) -> bool {
+        self.superusers.lock().iter().any(|it| it == name)
     }
 
     pub(crate) fn count_of(&self, role: ObjectId) -> usize {
@@ -198,6 +206,8 @@ impl ThreadSessions {
     /// The database that a role asks to log in to, if it may.
     pub async fn database_for_login(&self, name: &str, role: &Role) -> Result<ObjectId> {
         let catalog = self.catalog_for_login().await?;
+        let superusers = catalog.roles().filter(|it| it.superuser);
+        *self.node.superusers.lock() = superusers.map(|it| it.name.clone()).collect();
         let database = catalog.database_named(name)?;
         if !database.allows_connections {
             bail!(

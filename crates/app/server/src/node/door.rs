@@ -1,14 +1,17 @@
 //! The thread that takes new sockets. It runs no SQL, so a cancel request never waits for a statement.
 
-use std::cell::{LazyCell, RefCell};
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tidepool_base::Incarnation;
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, Moment};
 use tidepool_net::now;
+use tidepool_pgwire::Arrival;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::task::spawn_local;
@@ -16,7 +19,7 @@ use tokio::task::spawn_local;
 use super::Process;
 use super::courier::Calls;
 use super::event_loop::Inbox;
-use super::logins::Logins;
+use super::logins::{Conditions, LoginCost, Logins};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// With fewer transactions than this on average, one slow step could make a thread look busy.
@@ -29,7 +32,8 @@ struct Door {
     calls: Calls,
     /// One for each shard.
     inboxes: Vec<Inbox>,
-    logins: RefCell<Logins>,
+    logins: Logins,
+    greeting_cost: RefCell<LoginCost>,
 }
 
 pub(super) fn start(
@@ -43,7 +47,8 @@ pub(super) fn start(
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
         event_loop.expect("the door needs an event loop").block_on(async {
             let listener = TcpListener::from_std(listener).expect("it was a listener before");
-            Rc::new(Door { calls: Calls(process), inboxes, logins: RefCell::default() })
+            let (logins, greeting_cost) = Default::default();
+            Rc::new(Door { calls: Calls(process), inboxes, logins, greeting_cost })
                 .keep_accepting(listener)
                 .await
         })
@@ -69,16 +74,12 @@ impl Door {
     /// last, since the newcomer may be here to end that.
     async fn let_in(self: Rc<Self>, stream: TcpStream) {
         let Process { clients, hubs, shared, .. } = &*self.calls.0;
-        // Only a socket that goes on to TLS or to a login takes a turn.
-        let turn = LazyCell::new(|| {
-            let demands = hubs.iter().map(|hub| *hub.vitals.demand.lock());
-            let busy = demands.filter(|it| it.running >= LEAST_RUNNING);
-            let share = busy.map(|it| it.share_of_regulars).sum();
-            self.logins.borrow_mut().take_turn(now(), hubs.len(), share)
-        });
-        let before_tls = async || wait_until(turn.handshake).await;
-        if let Some(arrival) = clients.greet(stream, Some(&self.calls), before_tls).await
-            && arrival.wait_for(wait_until(turn.login)).await.is_some()
+        if let Some(arrival) = self.timed(clients.greet(stream, Some(&self.calls))).await
+            && (arrival.goes_ahead
+                || arrival
+                    .wait_for(self.logins.wait_for_turn(|| self.conditions()))
+                    .await
+                    .is_some())
         {
             let threads = hubs.iter().zip(&self.inboxes);
             let membership = shared.switch.membership();
@@ -89,6 +90,34 @@ impl Door {
             best.expect("there is a thread").1.send(arrival).await;
         }
     }
+
+    /// Counts what this thread spends on a login, which is mostly TLS.
+    async fn timed(&self, greeting: impl Future<Output = Option<Arrival>>) -> Option<Arrival> {
+        let (mut greeting, mut spent) = (pin!(greeting), Duration::ZERO);
+        let arrival = poll_fn(|context| {
+            let began = now();
+            let progress = greeting.as_mut().poll(context);
+            spent += now() - began;
+            progress
+        });
+        let (arrival, mut cost) = (arrival.await?, self.greeting_cost.borrow_mut());
+        cost.count_login();
+        cost.add(spent);
+        Some(arrival)
+    }
+
+    fn conditions(&self) -> Conditions {
+        let demands = Vec::from_iter(self.calls.0.hubs.iter().map(|hub| *hub.vitals.demand.lock()));
+        let busy = demands.iter().filter(|it| it.running >= LEAST_RUNNING);
+        let on_threads =
+            demands.iter().map(|it| it.login_cost).sum::<Duration>() / demands.len() as u32;
+        Conditions {
+            threads: demands.len(),
+            share_of_regulars: busy.map(|it| it.share_of_regulars).sum::<f64>()
+                / demands.len() as f64,
+            login_cost: self.greeting_cost.borrow().each() + on_threads,
+        }
+    }
 }
 
 /// Every commit of the cluster waits for the coordinator's thread. So that gets no clients, if the node can afford it.
@@ -97,12 +126,6 @@ fn thread_to_spare(me: Incarnation, view: &View) -> Option<usize> {
     let can_afford_it =
         ENOUGH_TO_SPARE_ONE.iter().any(|least| threads >= least.0 && shards >= least.1);
     (can_afford_it && view.staying_shards().next() == Some(me)).then_some(0)
-}
-
-async fn wait_until(moment: Moment) {
-    if moment > now() {
-        tokio::time::sleep(moment - now()).await;
-    }
 }
 
 #[cfg(test)]

@@ -141,7 +141,7 @@ async fn run(
 
     while let Some((arrival, presence)) = clients.recv().await {
         // Every step passes through the task, so it is kept small.
-        let arrival = Box::new(arrival);
+        let (seat, arrival) = (admission.seat(arrival.goes_ahead), Box::new(arrival));
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>, seat: Seat| {
             let mut serving = worker.serve_arrival(*arrival, Some(&seat));
             let task = pin!(poll_fn(|context| {
@@ -152,7 +152,7 @@ async fn run(
             hub.vitals.census.follow(pin!(seat.follow(task))).await;
             drop(presence);
         };
-        let mut task = Box::pin(serve(worker.clone(), hub.clone(), admission.seat()));
+        let mut task = Box::pin(serve(worker.clone(), hub.clone(), seat));
         let mut footprint = Footprint::default();
         spawn_local(poll_fn(move |context| {
             prefetch(&*task);

@@ -17,6 +17,8 @@ use super::LONG_WORK;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Task {
     Login,
+    /// One that is no part of a storm.
+    LoginAhead,
     ShortRequest,
     LongRequest,
 }
@@ -39,11 +41,13 @@ pub(super) struct Sharer {
     pub worked: Cell<Duration>,
     /// Once it has logged in.
     pub interrupt: OnceCell<Arc<Interrupt>>,
+    pub goes_ahead: bool,
 }
 
 impl Sharer {
     fn task(&self) -> Task {
         match self.interrupt.get() {
+            None if self.goes_ahead => Task::LoginAhead,
             None => Task::Login,
             Some(it) if self.worked.get() < LONG_WORK || it.check().is_err() => Task::ShortRequest,
             Some(_) => Task::LongRequest,
@@ -79,7 +83,7 @@ impl Background {
 
     /// Moves up those that have been interrupted while they waited.
     pub fn review(&mut self) {
-        let [_, short, long] = &mut self.queues;
+        let [.., short, long] = &mut self.queues;
         long.retain(|waiter| {
             let stays = waiter.0.task() == Task::LongRequest;
             short.extend((!stays).then(|| waiter.clone()));
@@ -113,5 +117,18 @@ mod tests {
         for served in [&login, &commit, &reports[200], &reports[0]] {
             assert!(served.turn.get() == Turn::Given);
         }
+    }
+
+    #[test]
+    fn a_storm_holds_up_no_login_that_goes_ahead() {
+        let mut background = Background::default();
+        let mut join = |goes_ahead| {
+            let sharer = Rc::new(Sharer { goes_ahead, ..Sharer::default() });
+            background.join(sharer.clone(), Waker::noop().clone());
+            sharer
+        };
+        let (storm, operator) = ([false; 300].map(&mut join), join(true));
+        (0..2).for_each(|_| background.give_turn());
+        assert!([&operator, &storm[0]].iter().all(|it| it.turn.get() == Turn::Given));
     }
 }

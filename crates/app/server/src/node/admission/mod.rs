@@ -28,6 +28,7 @@ use self::jams::Jams;
 pub(super) use self::jams::{LONG_WAIT, LongWaits};
 use self::queue::{Client, Queue, Strain};
 use super::hub::Hub;
+use super::logins::LoginCost;
 
 /// Once clients have had this much of a round, new transactions wait for the next.
 const LONG_ROUND: Duration = Duration::from_millis(2);
@@ -53,6 +54,7 @@ pub(super) struct Demand {
     pub running: f64,
     /// Of the thread's time, without their background work.
     pub share_of_regulars: f64,
+    pub login_cost: Duration,
 }
 
 pub(super) struct Admission {
@@ -74,6 +76,7 @@ struct State {
     lately: Lately,
     last_review: (Moment, Duration),
     background: Background,
+    login_cost: LoginCost,
 }
 
 /// What clients have had since the thread last slept, or did its shard's work. A *step* is one poll of a client.
@@ -114,8 +117,10 @@ impl Admission {
     }
 
     /// For a new connection, which is in the background until it has logged in.
-    pub fn seat(self: &Rc<Self>) -> Seat {
-        let (client, sharer, holder) = Default::default();
+    pub fn seat(self: &Rc<Self>, goes_ahead: bool) -> Seat {
+        self.state.borrow_mut().login_cost.count_login();
+        let (client, holder) = Default::default();
+        let sharer = Rc::new(Sharer { goes_ahead, ..Sharer::default() });
         Seat {
             admission: self.clone(),
             client,
@@ -158,6 +163,7 @@ impl Admission {
             waited: state.queue.waited,
             running: state.queue.usually_running(),
             share_of_regulars: state.lately.for_regulars.div_duration_f64(state.lately.elapsed),
+            login_cost: state.login_cost.each(),
         };
     }
 }
@@ -199,8 +205,9 @@ impl Seat {
             if !self.begin_step(is_background, context.waker()) {
                 return Poll::Pending;
             }
+            let is_login = is_background && self.sharer.interrupt.get().is_none();
             let progress = task.as_mut().poll(context);
-            self.end_step(is_background);
+            self.end_step(is_background, is_login);
             keep_warm(&*self.client);
             keep_warm(&*self.sharer);
             progress
@@ -229,7 +236,7 @@ impl Seat {
         true
     }
 
-    fn end_step(&self, is_background: bool) {
+    fn end_step(&self, is_background: bool, is_login: bool) {
         let Admission { hub, state } = &*self.admission;
         let state = &mut *state.borrow_mut();
         let took = now() - state.now;
@@ -253,6 +260,9 @@ impl Seat {
             return;
         }
         round.background += took;
+        if is_login {
+            state.login_cost.add(took);
+        }
         if state.has_time_for_background() {
             state.background.give_turn();
         } else if !state.background.is_empty() {
