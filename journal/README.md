@@ -72,6 +72,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Open transactions outlive another node](outliving-a-node.md)
 - [Two writes that each reached one store](ghost-writes.md)
 - [What a node says when it turns a client away](turning-clients-away.md)
+- [Drains that a pool does not notice](unnoticed-drains.md)
 
 ## The stores
 
@@ -118,6 +119,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [When a thread rests and relays](crowded-threads.md)
 - [What the runtime costs an interactive transfer](choppy-threads.md)
 - [Shedding overload at the door](overload.md)
+- [Pacing logins by what they take now](pacing-logins.md)
 - [The tail of payday](payday-tail.md)
 - [Payday with 30 million accounts](payday-at-full-size.md)
 - [Payday: fewer bytes, page writes and cache misses](payday-bytes-and-misses.md)

@@ -77,6 +77,8 @@ class Tidepool(Server):
         self.endpoints = [("127.0.0.1", site.port + node) for node in range(self.nodes)]
         self.flags = {"nodes": str(self.nodes), "threads": str(self.threads or ""), "port": str(site.port)}
         self.flags |= {key.replace("_", "-"): case.text(key) for key in ("stores", "cache_mib", "placement")}
+        # Schedules time a node's handover from its SIGTERM, and the load's clients are no pool.
+        os.environ.setdefault("TIDEPOOL_RETIRE_SECONDS", "0")
         self.revive()
 
     def command(self, verb: str, *arguments: str | Path) -> str:

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 897: 867 fixed, 9 refused, 8 left, 13 no bug.
+Of 898: 868 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -48,6 +48,7 @@ Of 897: 867 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
 | promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |
 | promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
+| promise | [The login throttle stayed on, and a superuser waited behind a storm](login-throttle-stays-on.md) | fixed |
 | promise | [A statement could not be prepared by a role that may not run it](prepare-needed-the-rights-of-its-execution.md) | fixed |
 | promise | [RETURNING of a constant needed SELECT on a view with an INSTEAD OF trigger](returning-needed-select-on-a-view.md) | fixed |
 | promise | [Clients with an old password locked out those with the new one](stale-password-locked-the-application-out.md) | fixed |

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -16,6 +16,7 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 use tokio::task::JoinHandle;
@@ -27,6 +28,7 @@ use crate::metrics::Exposition;
 
 const MAX_CONNECTIONS: usize = 128;
 const PATIENCE: Duration = Duration::from_secs(30);
+const SHORT_TROUBLE: Duration = Duration::from_secs(4);
 
 /// The first byte that a client of TLS sends, and no client of HTTP.
 const TLS_HANDSHAKE: u8 = 22;
@@ -59,6 +61,7 @@ pub(crate) fn start(
     tls.alpn_protocols = vec![b"http/1.1".to_vec()];
     let tls = TlsAcceptor::from(Arc::new(tls));
     let routes = Router::new().route("/ready", get(ready)).route("/metrics", get(metrics));
+    let routes = routes.layer(Extension(Arc::<LastGoodStatus>::default()));
     let routes = routes.with_state(process).merge(console);
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let listener = {
@@ -106,18 +109,31 @@ async fn answer(
     .ok()
 }
 
-/// A balancer may ask for another status where it should keep the connections that it has.
+/// When the process last served or wound down, as far as anyone has asked.
+type LastGoodStatus = Mutex<Option<(Instant, StatusCode)>>;
+
+/// A balancer may ask for another status where it should keep the connections that it has. One that hangs up on them
+/// as soon as a node is silent may also ask to hear nothing of short trouble, such as a recovery.
 async fn ready(
     State(process): State<Arc<dyn Monitored>>,
+    Extension(last_good): Extension<Arc<LastGoodStatus>>,
     address: axum::http::Uri,
 ) -> impl IntoResponse {
-    match process.obstacle() {
-        None => (StatusCode::OK, "ready\n".to_owned()),
-        Some(reason) if address.query() == Some("draining=404") && process.is_winding_down() => {
-            (StatusCode::NOT_FOUND, format!("{reason}\n"))
-        }
-        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
-    }
+    let asks = |wish| address.query().is_some_and(|it| it.split('&').any(|it| it == wish));
+    let obstacle = process.obstacle();
+    let good = match obstacle {
+        None => Some(StatusCode::OK),
+        Some(_) => process.is_winding_down().then_some(StatusCode::NOT_FOUND),
+    };
+    let last_good = &mut *last_good.lock();
+    *last_good = good.map(|it| (Instant::now(), it)).or(*last_good);
+    let lately = last_good.filter(|it| asks("patient") && it.0.elapsed() < SHORT_TROUBLE);
+    let status =
+        good.or(lately.map(|it| it.1)).filter(|it| it.is_success() || asks("draining=404"));
+    (
+        status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE),
+        obstacle.unwrap_or("ready".to_owned()) + "\n",
+    )
 }
 
 async fn metrics(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {

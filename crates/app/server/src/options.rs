@@ -144,7 +144,10 @@ pub struct NodeOptions {
     /// How long a change may wait to be written to its page; recovery replays that much of the logs
     #[arg(long, env = "TIDEPOOL_CHECKPOINT_SECONDS", default_value = "4")]
     pub checkpoint_seconds: u16,
-    /// How long open transactions may go on after SIGTERM
+    /// How long a node serves on after SIGTERM, while pools give up their connections
+    #[arg(long, env = "TIDEPOOL_RETIRE_SECONDS", default_value = "5")]
+    pub retire_seconds: u16,
+    /// How long open transactions may go on after that
     #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS", default_value = "3")]
     pub drain_seconds: u16,
     #[command(flatten)]

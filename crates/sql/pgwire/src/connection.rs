@@ -5,7 +5,7 @@
 //! the loop takes back its output and replays its input. See `README.md` in `tidepool-session`.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tidepool_session::{
 use tidepool_txn::panics::{contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Result, SqlError, SqlState, Value, bail};
-use tokio::time::timeout;
+use tokio::time::{Sleep, sleep, timeout};
 
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
@@ -173,7 +173,7 @@ impl<'a> Connection<'a> {
             }
             self.session.patiently(Session::vouch_for_locks).await?;
             if self.is_ready && self.session.status() == Status::Idle {
-                self.session.refuse_work(self.server.refusal());
+                self.session.begin_request(self.server.refusal(), self.server.departure());
             }
             self.session.check_time_left()?;
             if self.is_ready && self.session.awaits_notifications() {
@@ -304,7 +304,11 @@ impl<'a> Connection<'a> {
     fn ready(&mut self) {
         self.session.report_settings(|name, value| self.output.setting(name, value));
         self.session.show_resting();
-        self.output.ready(self.session.status());
+        let is_retired = self
+            .server
+            .departure()
+            .is_some_and(|cause| !self.is_skipping && self.session.retire_after_commit(cause));
+        self.output.ready(if is_retired { Status::InTransaction } else { self.session.status() });
         if let Some(turnstile) = self.turnstile {
             turnstile.expect_request(self.session.interrupt());
         }
@@ -330,7 +334,7 @@ impl<'a> Connection<'a> {
         let limit = self.session.idle_limit().filter(|_| self.is_ready);
         let limit = limit.into_iter().chain(self.session.time_left()).min();
         let mut expiry = pin!(limit.map(tokio::time::sleep));
-        let mut linger = None;
+        let mut linger: Option<(Duration, Pin<Box<Sleep>>)> = None;
         if is_idle {
             Footprint::start_afresh();
         }
@@ -355,8 +359,15 @@ impl<'a> Connection<'a> {
                 self.owes_output = true;
                 return Poll::Ready(Ok(self.server.is_draining()));
             }
-            if is_idle && self.server.is_draining() {
-                let linger = linger.get_or_insert_with(|| Box::pin(tokio::time::sleep(LINGER)));
+            let patience = match self.server.departure() {
+                Some(_) if is_idle && self.server.is_draining() => Some(LINGER),
+                Some(_) if is_idle => self.session.tested_rest(),
+                _ => None,
+            };
+            if let Some(patience) = patience {
+                linger.take_if(|it| it.0 != patience);
+                let (_, linger) =
+                    linger.get_or_insert_with(|| (patience, Box::pin(sleep(patience))));
                 if linger.as_mut().poll(context).is_ready() {
                     return Poll::Ready(Ok(true));
                 }

@@ -97,7 +97,7 @@ impl Login<'_> {
             let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
             return Err(error.with_hint("Connect with sslmode=require or stricter."));
         }
-        if server.is_draining() {
+        if server.departure().is_some() {
             bail!(CANNOT_CONNECT_NOW, "the database system is shutting down");
         }
         server.refuse_if_demoted()?;

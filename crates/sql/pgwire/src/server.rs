@@ -142,6 +142,7 @@ pub struct Server {
     pub(crate) throttle: Throttle,
     pub(crate) lobby: Arc<Lobby>,
     pub(crate) input_budget: Arc<InputBudget>,
+    retiring: AtomicBool,
     draining: AtomicBool,
     demoted: AtomicBool,
     panics: AtomicU64,
@@ -158,6 +159,7 @@ impl Server {
             first_verifier: Mutex::new(None),
             lobby,
             input_budget: InputBudget::new(options.input_memory_mib.saturating_mul(1 << 20)),
+            retiring: AtomicBool::new(false),
             draining: AtomicBool::new(false),
             demoted: AtomicBool::new(false),
             panics: AtomicU64::new(0),
@@ -238,6 +240,18 @@ impl Server {
         if self.is_draining() { Some(SHUTTING_DOWN) } else { self.refuse_if_demoted().err() }
     }
 
+    /// Why no one may log in, and each connection is to end when its pool will not notice.
+    pub(crate) fn departure(&self) -> Option<EngineError> {
+        self.retiring.load(Ordering::Relaxed).then_some(SHUTTING_DOWN)
+    }
+
+    /// Refuses new logins, and serves on until pools have given up their connections, or for `patience`.
+    pub async fn retire(&self, patience: Duration) {
+        self.retiring.store(true, Ordering::Relaxed);
+        self.sessions.each_interrupt(|interrupt| interrupt.wake());
+        self.wait_until_empty(patience).await;
+    }
+
     pub(crate) fn is_draining(&self) -> bool {
         self.draining.load(Ordering::Relaxed)
     }
@@ -245,6 +259,7 @@ impl Server {
     /// Refuses new logins, and closes each connection once it is outside a transaction. After
     /// `grace` it rolls back the transactions that are still open.
     pub async fn drain(&self, grace: Duration) {
+        self.retiring.store(true, Ordering::Relaxed);
         self.draining.store(true, Ordering::Relaxed);
         self.sessions.each_interrupt(|interrupt| interrupt.wake());
         self.wait_until_empty(grace).await;

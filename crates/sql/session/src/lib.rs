@@ -32,6 +32,7 @@ mod prepared;
 mod replication;
 mod request;
 mod restore;
+mod retirement;
 mod routine;
 mod rows;
 mod samples;

@@ -19,6 +19,7 @@ use crate::{Columns, Formats, Outcome, Prepared, Session, Tag};
 
 impl Session {
     pub async fn parse(&mut self, name: &str, text: &str, oids: &[Oid]) -> Result<()> {
+        self.refuse_test(text)?;
         self.statements.unnamed.take_if(|_| name.is_empty());
         let statement = self.binder.statement(text, self.interrupt()).await?;
         if statement.parsed.node.is_some() {
@@ -67,6 +68,7 @@ impl Session {
     /// A prepared statement, bound again if the catalog has changed.
     pub async fn prepared(&mut self, name: &str) -> Result<Rc<Prepared>> {
         let prepared = self.statements.get(name)?.clone();
+        self.refuse_test(prepared.parsed.text())?;
         self.accept(&prepared.parsed)?;
         if !prepared.parsed.needs_binding() || prepared.basis == self.binder.basis().await? {
             return Ok(prepared);

@@ -28,6 +28,12 @@ pub(crate) struct Request {
     purpose: Option<Purpose>,
     /// Why it may do no work.
     refusal: Option<EngineError>,
+    /// Why the connection is to end at the first good moment. See `retirement.rs`.
+    departure: Option<EngineError>,
+    /// Its last statement is the COMMIT or ROLLBACK of an explicit block.
+    pub ends_block: bool,
+    /// The client has been shown a transaction that is not there, and so no statement may run any more.
+    pub retirement: Option<EngineError>,
     /// The last request for work has committed more than a read.
     pub has_committed: bool,
     /// The transaction that it prepared last, until it has finished it.
@@ -73,9 +79,24 @@ impl Purpose {
     }
 }
 
+fn is_commit_or_rollback(statement: &Parsed) -> bool {
+    use TransactionStmtKind::{TransStmtCommit, TransStmtRollback};
+    matches!(&statement.node, Some(NodeEnum::TransactionStmt(it)) if matches!(it.kind(), TransStmtCommit | TransStmtRollback))
+}
+
 impl Request {
+    pub fn departure_if_unbegun(&self) -> Option<EngineError> {
+        self.departure.filter(|_| self.purpose.is_none())
+    }
+
+    /// The error that ends the connection.
+    pub fn refuse(&mut self, cause: EngineError) -> SqlError {
+        self.refusal = Some(cause);
+        cause.into()
+    }
+
     pub fn end(&mut self) {
-        (self.purpose, self.refusal) = (None, None);
+        (self.purpose, self.refusal, self.departure) = (None, None, None);
     }
 
     /// The error that follows is of the client's own making, whatever the request was for.
@@ -101,14 +122,22 @@ impl Request {
 }
 
 impl Session {
-    /// If the request that now begins asks for work, `refusal` ends the connection.
-    pub fn refuse_work(&mut self, refusal: Option<EngineError>) {
-        self.request.refusal = refusal;
+    /// If the request that now begins asks for work, `refusal` ends the connection. If it only tests the connection, `departure` does.
+    pub fn begin_request(&mut self, refusal: Option<EngineError>, departure: Option<EngineError>) {
+        let request = &mut self.request;
+        (request.refusal, request.departure, request.ends_block) = (refusal, departure, false);
     }
 
     /// Comes before a client's statement is parsed, bound or run.
     pub(crate) fn accept(&mut self, statement: &Parsed) -> Result<()> {
         let request = &mut self.request;
+        if let Some(cause) = request.retirement {
+            let is_reset = is_commit_or_rollback(statement);
+            request.purpose = Some(if is_reset { Purpose::Reset } else { Purpose::of(statement) });
+            return Err(request.refuse(cause));
+        }
+        request.ends_block =
+            self.block.status() != Status::Idle && is_commit_or_rollback(statement);
         match (Purpose::of(statement), self.block.status()) {
             (Purpose::Decision, Status::Idle) => {
                 request.purpose = Some(Purpose::Decision);
@@ -175,6 +204,7 @@ impl Session {
             Some(Purpose::Tidying | Purpose::Reset) => {
                 in_doubt("the connection could not be reset", cause)
             }
+            None if self.request.retirement.is_some() => closed(cause),
             None if self.request.may_decide_next() && self.status() == Status::Idle => {
                 closed(cause)
             }

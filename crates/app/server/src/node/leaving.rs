@@ -25,18 +25,41 @@ impl Process {
     /// It stops counting as staying before it asks the others. So of two that ask each other, at most one leaves.
     pub(super) async fn drain_if_another_stays(&self) -> bool {
         self.pending_drains.fetch_add(1, Ordering::SeqCst);
+        if self.another_stays().await == Some(true) {
+            self.is_draining.store(true, Ordering::SeqCst);
+            self.drain_requested.notify_one();
+        }
+        self.pending_drains.fetch_sub(1, Ordering::SeqCst);
+        self.is_draining.load(Ordering::SeqCst)
+    }
+
+    /// `None` if some have not answered in time.
+    async fn another_stays(&self) -> Option<bool> {
         let members = self.view().members;
         let others = members.iter().filter(|member| member.name != self.options.name);
         let answers = FuturesUnordered::from_iter(
             others.map(|it| ask_node::<bool>(&it.peer_address, &self.secret, ForNode::IsStaying)),
         );
         let has_heir = answers.any(|answer| std::future::ready(matches!(answer, Ok(true))));
-        if timeout(HEIR_PATIENCE, has_heir).await == Ok(true) {
-            self.is_draining.store(true, Ordering::SeqCst);
-            self.drain_requested.notify_one();
+        timeout(HEIR_PATIENCE, has_heir).await.ok()
+    }
+
+    /// Serves on while pools move to other nodes, unless the whole cluster stops. Then lets open transactions finish.
+    async fn part_with_clients(&self) {
+        let seconds = |count: u16| Duration::from_secs(count.into());
+        let until_none_stays = async {
+            while self.another_stays().await != Some(false) {
+                sleep(HEIR_PATIENCE / 4).await;
+            }
+        };
+        tokio::select! {
+            () = self.clients.retire(seconds(self.options.retire_seconds)) => {}
+            () = until_none_stays => {}
         }
-        self.pending_drains.fetch_sub(1, Ordering::SeqCst);
-        self.is_draining.load(Ordering::SeqCst)
+        if let connections @ 1.. = self.clients.connections() {
+            tracing::info!(connections, "closing the connections that no pool has retired");
+        }
+        self.clients.drain(seconds(self.options.drain_seconds)).await;
     }
 
     pub(super) fn is_staying(&self) -> bool {
@@ -48,9 +71,8 @@ impl Process {
     pub(super) async fn stop(&self, signals: &mut StopSignals) {
         tracing::info!(connections = self.clients.connections(), "draining");
         self.is_draining.store(true, Ordering::Relaxed);
-        let grace = Duration::from_secs(self.options.drain_seconds.into());
         let is_hurried = tokio::select! {
-            () = self.clients.drain(grace) => false,
+            () = self.part_with_clients() => false,
             () = signals.next() => true,
         };
         let mut finishing = pin!(async {

@@ -96,6 +96,7 @@ mod shortages;
 mod shortcuts;
 mod slow_nodes;
 mod snapshots;
+mod spring;
 mod standby;
 mod standby_sessions;
 mod stores;

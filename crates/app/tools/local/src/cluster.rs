@@ -21,6 +21,8 @@ const REMINDER: Duration = Duration::from_secs(5);
 const START_LIMIT: Duration = Duration::from_secs(300);
 /// A process that is killed after this loses nothing. The next start only takes longer.
 const STOP_GRACE: Duration = Duration::from_secs(5);
+/// A node that leaves others behind first serves on for its clients' pools.
+const LEAVING_GRACE: Duration = Duration::from_secs(15);
 /// A node that is told again to stop waits only for a running backup, and for less than this.
 const BACKUP_GRACE: Duration = Duration::from_secs(35);
 const KILL_LIMIT: Duration = Duration::from_secs(60);
@@ -108,7 +110,8 @@ impl Cluster {
         let nodes = || self.manifest.with_role(Role::Node);
         let ends = Vec::from_iter(nodes().map(Process::log_length));
         // Nodes go first, because they need the stores to stop in good order.
-        let processes = stop(nodes())? + stop(self.manifest.with_role(Role::Store))?;
+        let processes =
+            stop(nodes(), STOP_GRACE)? + stop(self.manifest.with_role(Role::Store), STOP_GRACE)?;
         let words = String::from_iter(nodes().zip(ends).map(|(node, end)| node.log_from(end)));
         let shortfall = match words.contains("the archive may lack the last commits") {
             true if words.contains("the running backup did not store") => Some(Shortfall::Late),
@@ -151,7 +154,7 @@ impl Cluster {
         for process in processes.iter().filter(|process| process.pid == 0) {
             process.wait_for_ports()?;
         }
-        stop(surplus.into_iter())?;
+        stop(surplus.into_iter(), LEAVING_GRACE)?;
         self.manifest = Manifest { shape, processes, initialized: self.manifest.initialized };
         self.manifest.write(&self.dir)
     }
@@ -264,12 +267,12 @@ fn is_unused(dir: &Path) -> Result<bool, Error> {
 }
 
 /// Asks the processes to stop, kills those that don't, and says how many were running.
-fn stop<'a>(processes: impl Iterator<Item = &'a Process>) -> Result<usize, Error> {
+fn stop<'a>(processes: impl Iterator<Item = &'a Process>, grace: Duration) -> Result<usize, Error> {
     let mut running: Vec<_> =
         processes.filter_map(|old| Some(Process { pid: old.find()?, ..old.clone() })).collect();
     let count = running.len();
     // A paused process has to be woken to see the request.
-    let mut steps = vec![(&[Signal::TERM, Signal::CONT][..], STOP_GRACE)];
+    let mut steps = vec![(&[Signal::TERM, Signal::CONT][..], grace)];
     if running.iter().any(|process| process.role == Role::Node) {
         steps.push((&[Signal::TERM], BACKUP_GRACE));
     }

@@ -20,6 +20,7 @@ mod portals;
 mod query_strings;
 mod reruns;
 mod resets;
+mod retirement;
 mod scenarios;
 mod server;
 mod sessions;

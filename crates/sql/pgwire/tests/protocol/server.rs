@@ -106,6 +106,16 @@ impl TestServer {
         self.server.sessions().set_shortage(Some(Shortage { share_bytes, is_severe: true }));
     }
 
+    /// Returns once logins are refused.
+    pub fn start_retiring(&self) {
+        let server = self.server.clone();
+        let retire = async move { server.retire(Duration::from_secs(600)).await };
+        self.errands.send(Box::new(move |_| drop(spawn_local(retire)))).unwrap();
+        tidepool_testbed::eventually("logins are refused", || {
+            RawClient::log_in(self.port, "tidepool", PASSWORD).is_err_and(|it| it == "FATAL 57P03")
+        });
+    }
+
     pub fn start_draining(&self, grace: Duration) {
         let server = self.server.clone();
         let drain = move |_: &Rc<_>| drop(spawn_local(async move { server.drain(grace).await }));

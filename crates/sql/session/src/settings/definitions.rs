@@ -64,6 +64,10 @@ pub(crate) const REPORTED: [&str; 13] = [
 /// Keeps other roles' code from running with the session's rights. See docs/moving.md.
 pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
 
+/// Lets a draining node end a busy connection unnoticed. See `retirement.rs`. It is off because a client that
+/// does not ignore the failed reset would take it for an unknown outcome. Turn it on for Spring or Hibernate. See journal/unnoticed-drains.md.
+pub(crate) const RETIRE_AFTER_COMMIT: &str = "tidepool.retire_after_commit";
+
 /// Whether the audit trail shows strings. See docs/audit-trail.md.
 pub(crate) const AUDIT_CONSTANTS: &str = "tidepool.audit_constants";
 
@@ -125,6 +129,7 @@ static ALL: &[Definition] = &[
     setting(AUDIT_CONSTANTS, "off", Switch),
     setting(CONFINE_CODE, "off", Switch),
     setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
+    setting(RETIRE_AFTER_COMMIT, "off", Switch),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
     setting("tidepool.transaction_memory", "16MB", Kilobytes),
     setting("TimeZone", "UTC", Zone),

@@ -352,6 +352,11 @@ impl Cluster {
                 .args(["--advertise", &address(self.ports(member).relay)])
                 .args(["--placement", &shape.placement, "--threads", &shape.threads.to_string()])
                 .args(["--relay", &shape.relay])
+                // Faults are timed to fall within the handover that follows a SIGTERM.
+                .env(
+                    "TIDEPOOL_RETIRE_SECONDS",
+                    std::env::var("TIDEPOOL_RETIRE_SECONDS").unwrap_or("0".into()),
+                )
                 .args(["--cache-mib", &shape.cache_mib.to_string()]),
         };
         if matches!(member, Member::Node(_) | Member::Store(_)) {
