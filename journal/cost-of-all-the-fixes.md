@@ -1,6 +1,23 @@
 # What all the fixes after `69d893fa` cost
 
-[The manual](../docs/benchmarks.md#beside-the-last-release) has the five main cases, of `69d893fa` and `81a8fa57`. In `payday` the nodes' CPU for a transfer rose from 110 + 45 µs (user and kernel) to 141 + 91.
+Plain release builds took turns on 32 quiet cores of an AMD EPYC, three times each. Every audit passed.
+
+```sh
+benchmarks/run 'payday clients=1080' 'payday-interactive clients=288' 'journal clients=480' 'feed clients=1200' 'month-end scale=20' \
+    --shape 24x1 --with 'accounts=100000 seconds=6 warmup=2'
+```
+
+| A second (p99 in ms) | `69d893fa` | `81a8fa57` | Change of the median |
+|---|---|---|---|
+| `payday` | 107,001 (22); 120,214 (19); 119,688 (19) | 91,828 (24); 94,027 (24); 96,307 (22) | -21% |
+| `payday-interactive` | 36,676 (15); 37,300 (16); 37,573 (16) | 35,988 (15); 36,087 (15); 37,824 (16) | -3% |
+| `journal` | 42,207 (20); 43,566 (19); 42,082 (22) | 41,670 (20); 42,363 (20); 40,998 (21) | -1% |
+| `feed`: payday with a slot | 107,943 (29); 114,167 (24); 115,282 (23) | 84,537 (36); 86,175 (36); 78,009 (43) | -26% |
+| An UPDATE of two million rows, in seconds | 1.47; 1.28; 1.24 | 1.02; 1.01; 1.03 | -20% of the time |
+
+A transfer that has waited for a row takes a round trip for each of its later writes, so that it never has to run again. With 1,080 clients on 100,000 accounts, one in thirty finds a row busy.
+
+In `payday` the nodes' CPU for a transfer rose from 110 + 45 µs (user and kernel) to 141 + 91.
 We did not find out why the kernel's share doubled. With a slot, the consumer's median lag fell from 1.6 to 2.1 s to 0.5 to 0.6 s, at the lower rate.
 
 **Wrong guess.** That 96 clients would show what the fixes cost. [Two](cost-of-the-first-fixes.md) [earlier](cost-of-the-second-fixes.md) measurements found 1.5% at most in `payday`, since so few clients seldom meet.

@@ -48,6 +48,22 @@ The switches are in the commit "Try settings for slow networks, behind switches"
 - **Leaves of the history** were copied to their second reader, 0.75 times a transfer, until the caches were half full. The rate then went from 134,000 to 191,000, with a quarter more clients.
   A read from the stores now counts against copying a tree, which has not been run at this size.
 
+## Five minutes with faults
+
+One run offered 150,000 a second for 290 s, with faults:
+
+| Second | | |
+|---|---|---|
+| 1 to 70 | No fault | It began 2 s behind, and made that up in 27 s. Then p50 was about 200 ms, and p99 0.4 to 1.1 s |
+| 70 | A node killed, and started 20 s later | A stop of 1 s; longest wait 4.1 s; 2,287 unknown outcomes |
+| 115 | A store killed, and started again at once | Ready after 9 s; longest wait 1.8 s |
+| 150 | A node's host got busy | Longest wait 16 s |
+| 165 | A store lost | Its logs had three copies again after 5 s, and its pages after 54 s, on 12 others |
+| 175 to 290 | | **Only about 77,000 a second; longest wait 92 s;** 217 unknown outcomes |
+
+The rate did not return when the healing ended. The caches became full at the same time, and the hosts took up to five cores from some nodes, which led to ten demotions and an eviction. Which is to blame is not known.
+Every audit passed. `tidepool check` was not run at this size.
+
 ## What is left
 
 - **Ordered ids stall on 96 nodes.** The pauses of whole seconds look like [a crowd at an empty sequence](bugs/crowd-at-an-empty-sequence.md): the largest stock has 131,072 values, and there were 115,200 clients.

@@ -180,6 +180,7 @@ pub fn is_documented(words: &str) -> bool {
     let document = concat!(
         include_str!("../../../../../../docs/connections.md"),
         include_str!("../../../../../../docs/guarantees.md"),
+        include_str!("../../../../../../docs/known-issues.md"),
         include_str!("../../../../../../README.md")
     );
     document.split_whitespace().collect::<Vec<_>>().join(" ").contains(words)
