@@ -100,10 +100,7 @@ impl SourceTrials {
         if let Some(known) = self.all.iter_mut().find(is_same) {
             let Trial { start, companions, .. } = &known.trial;
             trial.companions.retain(|peer, it| {
-                companions
-                    .get(peer)
-                    .is_none_or(|known| known.process != it.process && !known.doubts.any())
-                    && !start.doubts.shares_a_loss_with(it.doubts)
+                !companions.contains_key(peer) && !start.doubts.shares_a_loss_with(it.doubts)
             });
             known.trial.companions.extend(&trial.companions);
             return !trial.companions.is_empty();
@@ -135,18 +132,13 @@ impl Share {
         let seat = self.placement.seat_of(peer);
         let kept = replica.source_trials.all.iter();
         if seat.is_none_or(|seat| self.placement.former_in(seat).is_none()) {
-            let Some(start) = replica.attendance.get(peer).map(|it| it.start) else {
-                return Vec::new();
-            };
+            // In another process, even the same count may be that of a disk which was put back since.
+            let start = replica.attendance.get(peer).map(|it| it.start).filter(|it| it.is_on_trial);
             let names_it = |it: &&SourceTrial| {
-                it.trial.companions.get(&peer).is_some_and(|it| it.count == start.count)
+                let named = it.trial.companions.get(&peer);
+                named.zip(start).is_some_and(|(named, start)| named.process == start.process)
             };
-            // It may have restarted since, on the same disk.
-            let as_it_is_now = |it: &SourceTrial| {
-                let companions = BTreeMap::from([(peer, start)]);
-                SourceTrial { store: it.store, trial: Trial { companions, ..it.trial.clone() } }
-            };
-            return kept.filter(|_| start.is_on_trial).filter(names_it).map(as_it_is_now).collect();
+            return kept.filter(names_it).cloned().collect();
         }
         let has_part = |store: &StoreId| self.placement.role_of(*store).is_some();
         let own = replica.trials.served_from(replica.counts.has_served).map(|trial| {

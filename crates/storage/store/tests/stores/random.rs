@@ -447,6 +447,14 @@ fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
     storm(|seed| Some([15, 40, 70][seed as usize / 3 % 3]));
 }
 
+/// A store's disk goes back to the state in which it once booted beside another's bad one.
+#[test]
+fn a_disk_that_is_put_back_later_is_not_held_against_an_earlier_trial() {
+    let mut run = Run::new(244);
+    run.cluster.disk_speed = Some(15);
+    run.run(244);
+}
+
 fn storm(disk_speed: fn(u64) -> Option<u32>) {
     let run = |seed| {
         let mut run = Run::new(seed);
