@@ -13,6 +13,6 @@ if a function of its generated columns was defined after them.
 
 **Cost.** A second read of those tables, by one job each.
 
-**What is left.** Beside such an index, a value still changes with only a warning if the function that was replaced is called by another: `moving/import_recomputes_values_beside_an_index.py`.
+**What is left.** Beside such an index, the values can't be compared, and [need consent unless they are sure to be the same](import-recomputes-values-beside-an-index.md).
 SET ROLE would not confine the index's code, which can reset it, and a definer's function can't be made on a replica or in the snapshot's transaction.
 A function that was only moved by SET SCHEMA needs consent too, since that writes the same row of `pg_depend`. `moving/import_refuses_what_it_could_copy.py` shows it. The refusal stays, as a changed value is worse.

@@ -1,6 +1,6 @@
 """An import needs consent if a generated column's function was only moved, and fails if an empty table is dropped.
 
-Causes: SET SCHEMA leaves the same trace as OR REPLACE (`REPLACED_FUNCTIONS` in import/src/inventory.rs). A table
+Causes: SET SCHEMA leaves the same trace as OR REPLACE (`DOUBTS_ABOUT_GENERATED` in import/src/inventory.rs). A table
 without blocks is never read, and looks like one that was dropped before its size was (import/src/rows.rs).
 
 Should: both imports succeed.

@@ -380,6 +380,44 @@ fn generated_values_that_cannot_be_compared_need_consent_if_their_function_is_ne
 }
 
 #[test]
+fn generated_values_that_cannot_be_compared_need_consent_unless_they_are_sure_to_be_the_same() {
+    let cases = [
+        ("nested", "RETURN $1 * rate()", Some("public.rate() has been replaced")),
+        ("quoted", "LANGUAGE sql AS 'SELECT $1 * public.rate()'", Some("does not show")),
+        (
+            "procedural",
+            "LANGUAGE plpgsql AS 'BEGIN RETURN public.rate(); END'",
+            Some("does not show"),
+        ),
+        ("reading", "RETURN (SELECT rate FROM rates)", Some("more than its arguments")),
+        ("timely", "RETURN extract(hour FROM to_timestamp($1))", Some("is not immutable")),
+        ("altered", "RETURN coalesce($1, 0)", Some("has been altered")),
+        ("steady", "RETURN abs($1) / 100 + flat()", None),
+    ];
+    let tables = cases.map(|(name, body, _)| {
+        format!(
+            "CREATE FUNCTION {name}_fee(int) RETURNS int IMMUTABLE {body};
+             CREATE TABLE {name} (amount int, fee int GENERATED ALWAYS AS ({name}_fee(amount)) STORED);
+             CREATE INDEX ON {name} ((amount + flat())); INSERT INTO {name} VALUES (10), (NULL)"
+        )
+    });
+    // In the same transaction as the rest.
+    let it = Move::new(&format!(
+        "CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION flat() RETURNS int IMMUTABLE RETURN 1;
+         CREATE TABLE rates AS SELECT 1 AS rate; {};
+         CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2; ALTER FUNCTION altered_fee STRICT",
+        tables.join("; ")
+    ));
+    let output = it.import(&[]).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(!output.status.success() && said.contains("6 objects"), "{said}");
+    for (name, _, doubt) in cases {
+        let line = said.lines().find(|it| it.contains(&format!("values of public.{name}")));
+        assert!(line.is_some_and(|it| it.contains(doubt.unwrap_or("warning"))), "{name}: {said}");
+    }
+}
+
+#[test]
 fn a_materialized_view_is_as_of_the_cutover() {
     let it = Move::new(
         "ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo'; CREATE TABLE payments (at timestamptz PRIMARY KEY);

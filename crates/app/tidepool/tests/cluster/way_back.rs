@@ -351,8 +351,26 @@ fn a_return_without_tidepool_keeps_a_migration_that_postgresql_shows() {
         it.target(MIGRATION);
         let guards = it.target(GUARDS);
         it.cluster.kill_all();
-        succeed(it.go_back().arg("--accept-loss"));
+        succeed(it.go_back().args(["--accept-loss", "--suspended=restore"]));
         assert_eq!(it.source(GUARDS), guards);
+    });
+}
+
+#[test]
+fn a_return_without_tidepool_does_not_guess_whether_a_guard_was_lifted() {
+    on_both(GUARDED, |it| {
+        let it = with_a_way_back(it);
+        let suspended = it.source(GUARDS);
+        it.cluster.kill_all();
+        let refusal = fail(it.go_back().arg("--accept-loss"));
+        assert_names(&refusal, &["ENABLE ALWAYS TRIGGER fee", "--suspended"]);
+        if it.source("SELECT current_setting('server_version_num')::int >= 160000") == ["t"] {
+            assert_names(&refusal, &["ledger FORCE ROW LEVEL SECURITY", "REVOKE DELETE"]);
+        }
+        assert_eq!(it.source("SELECT count(*) FROM pg_subscription WHERE subenabled"), ["1"]);
+        succeed(it.go_back().args(["--accept-loss", "--suspended=leave"]));
+        assert_eq!(it.source(GUARDS), suspended);
+        it.source("CREATE TABLE is_open ()");
     });
 }
 

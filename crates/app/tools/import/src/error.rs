@@ -41,6 +41,12 @@ pub enum Error {
         .0.join("\n  ")
     )]
     OldRights(Vec<String>),
+    #[error(
+        "this was undone on PostgreSQL at the cutover, and only tidepool knew whether a migration has dropped it since:\n  {};\n\
+        Say --suspended=restore to have it all done again, or run what you still want yourself and say --suspended=leave",
+        .0.join(";\n  ")
+    )]
+    Suspended(Vec<String>),
     #[error("interrupted")]
     Interrupted,
     #[error(

@@ -151,14 +151,31 @@ const WARNINGS: &[(&str, &str)] = &[
 const UNREADABLE: &str = "SELECT oid, oid::regclass::text FROM pg_class
     WHERE relpersistence = 'u' AND relkind IN ('r', 'S') AND pg_is_in_recovery()";
 
-/// Those that a table's generated columns call. Unlike a GRANT, OR REPLACE writes a function's dependency on its schema anew.
-const REPLACED_FUNCTIONS: &str = "
-    SELECT DISTINCT call.refobjid::regprocedure::text FROM pg_attrdef d
-    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated = 's'
-    JOIN pg_depend call ON call.refclassid = 'pg_proc'::regclass
-        AND (call.classid, call.objid, call.objsubid) IN ((d.tableoid, d.oid, 0), ('pg_class'::regclass, adrelid, adnum))
-    JOIN pg_depend home ON (home.classid, home.objid, home.refclassid) = (call.refclassid, call.refobjid, 'pg_namespace'::regclass)
-    WHERE adrelid = $1 AND age(home.xmin) < age(d.xmin)";
+/// Why a table's generated columns may not give today what they have stored, if that can't be ruled out.
+///
+/// Only a body in the standard's form shows all that it calls and reads. Unlike a GRANT, OR REPLACE writes a function's
+/// dependency on its schema anew.
+const DOUBTS_ABOUT_GENERATED: &str = r"
+    WITH RECURSIVE calls(function, tree, made, step) AS (
+        SELECT NULL::oid, adbin::text COLLATE pg_catalog.default, age(d.xmin), d.cmin::text::bigint FROM pg_attrdef d
+        JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated = 's' WHERE adrelid = $1
+        UNION
+        SELECT p.oid, (to_jsonb(p)->>'prosqlbody' || coalesce(proargdefaults::text, '')) COLLATE pg_catalog.default, made, step
+        FROM calls, regexp_matches(tree, ':(?:op)?funcid (\d{1,10}) ', 'g') id
+        JOIN pg_proc p ON p.oid::bigint = id[1]::bigint
+    )
+    SELECT doubt FROM calls JOIN pg_proc p ON p.oid = function JOIN pg_language l ON l.oid = prolang
+    LEFT JOIN pg_depend home ON (home.classid, home.objid, home.refclassid) = (p.tableoid, p.oid, 'pg_namespace'::regclass),
+    LATERAL (SELECT p.oid::regprocedure || CASE
+        WHEN provolatile <> 'i' THEN ' is not immutable'
+        WHEN p.oid < 16384 OR lanname IN ('c', 'internal') THEN NULL
+        WHEN (age(home.xmin), step) < (made, home.cmin::text::bigint) THEN ' has been replaced or moved'
+        WHEN (age(p.xmin), step) < (made, p.cmin::text::bigint) AND (proacl IS NULL OR proisstrict OR home.objid IS NULL)
+            THEN ' has been altered'
+        WHEN tree IS NULL THEN ' has a body that does not show what it depends on'
+        WHEN tree ~ '[{](RANGETBLENTRY|SUBLINK|AGGREF|SQLVALUEFUNCTION|COERCEVIAIO|ROWCOMPAREEXPR|XMLEXPR|JSON)'
+            THEN ' may depend on more than its arguments'
+    END) it(doubt) WHERE doubt IS NOT NULL ORDER BY 1";
 
 /// The names of the tables and sequences that the source can't read, by their oids.
 pub(crate) fn unreadable(source: &mut Client) -> Result<BTreeMap<u32, String>, Error> {
@@ -184,14 +201,12 @@ pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
     for table in list_tables(source)?.iter().filter(|it| it.hides_generated) {
         let values = format!("the generated values of {}", table.quoted_name);
         let remark = "are computed anew, and can't be compared, since an index or the like of that table calls a role's function";
-        match source.query(REPLACED_FUNCTIONS, &[&table.relation])?.first() {
+        match source.query(DOUBTS_ABOUT_GENERATED, &[&table.relation])?.first() {
             None => differences.warnings.push(format!("{values} {remark}")),
-            Some(function) => {
-                let function: &str = function.get(0);
-                differences.refuse(
-                    values,
-                    format!("{function} has been replaced or moved, but they {remark}"),
-                );
+            Some(doubt) => {
+                let doubt: &str = doubt.get(0);
+                let remedy = "drop that on the source, and make it again after the import";
+                differences.refuse(values, format!("{doubt}, but they {remark}; {remedy}"));
             }
         }
     }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use postgres::Client;
 
 use self::subscription::Subscription;
-use self::suspension::Guards;
+use self::suspension::{Guards, Suspended};
 use crate::address::{Address, SILENCE, limit_lock_waits};
 use crate::comparison::{self, Comparison, EqualTables, Exemptions};
 use crate::interruption::{self, Deferral};
@@ -50,6 +50,9 @@ pub struct GoBackOptions {
     /// Do without tidepool, which is down for good, and so without the commits that it has not sent
     #[arg(long, env = "TIDEPOOL_GO_BACK_ACCEPT_LOSS")]
     accept_loss: bool,
+    /// Without tidepool, what becomes of the triggers' modes, forced row security and owners' revoked privileges that the cutover suspended
+    #[arg(long, env = "TIDEPOOL_GO_BACK_SUSPENDED", value_name = "CHOICE")]
+    suspended: Option<Suspended>,
     /// Go back though PostgreSQL still has rights or passwords that were revoked or changed on tidepool
     #[arg(long, env = "TIDEPOOL_GO_BACK_ACCEPT_OLD_RIGHTS")]
     accept_old_rights: bool,
@@ -77,7 +80,8 @@ pub fn go_back(options: &GoBackOptions, tell: &dyn Fn(News<'_>)) -> Result<Optio
         return Ok(None);
     };
     if options.accept_loss {
-        return accepting_loss(&old, &new, postgres, &subscription, tell).map(Some);
+        return accepting_loss(&old, &new, postgres, &subscription, options.suspended, tell)
+            .map(Some);
     }
     let mut tidepool = new.connect()?;
     limit_lock_waits(&mut tidepool)?;
@@ -231,6 +235,7 @@ fn accepting_loss(
     new: &Address,
     mut postgres: Client,
     subscription: &Subscription,
+    suspended: Option<Suspended>,
     tell: &dyn Fn(News<'_>),
 ) -> Result<CutOver, Error> {
     let mut reached = reach(old, new, subscription).map_err(|error| error.with_cause());
@@ -249,8 +254,9 @@ fn accepting_loss(
     let mut tidepool = match reached {
         Ok(tidepool) => tidepool,
         Err(error) => {
+            let guards = Guards::choose(&mut postgres, suspended)?;
             tell(News::Warning(&format!("tidepool is not closed, so keep it down ({error})")));
-            return open_unproved(&mut postgres, subscription, &Guards::default(), tell);
+            return open_unproved(&mut postgres, subscription, &guards, tell);
         }
     };
     let _deferral = Deferral::begin()?;

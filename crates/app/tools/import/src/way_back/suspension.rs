@@ -83,12 +83,22 @@ const RESTORATION: &str = r#"
     WHERE relkind IN ('r', 'p') AND coalesce(strpos(letters, letter) = 0, guard IS NOT NULL)
       AND has_table_privilege(relowner, oid, privilege)"#;
 
+/// What becomes of the guards of the cutover, if tidepool is not there to say which of them still hold.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(super) enum Suspended {
+    /// PostgreSQL gets them all back
+    Restore,
+    /// PostgreSQL stays as it is
+    Leave,
+}
+
 /// What tidepool's tables and triggers have now, as JSON. A migration that lifts a guard leaves no trace on
-/// PostgreSQL, where it is lifted already. The default is for when tidepool is gone.
+/// PostgreSQL, where it is lifted already. The default is those of the cutover.
 #[derive(Default)]
 pub(super) struct Guards {
     tables: Option<String>,
     triggers: Option<String>,
+    are_left_off: bool,
 }
 
 impl Guards {
@@ -109,7 +119,17 @@ impl Guards {
             )
             SELECT (SELECT json_agg(it)::text FROM parts it), (SELECT json_agg(it)::text FROM triggers it)";
         let row = tidepool.query_one(sql, &[])?;
-        Ok(Guards { tables: row.get(0), triggers: row.get(1) })
+        Ok(Guards { tables: row.get(0), triggers: row.get(1), are_left_off: false })
+    }
+
+    /// For when tidepool is gone. Either guess may be wrong, so it takes a choice unless nothing was suspended.
+    pub fn choose(postgres: &mut Client, choice: Option<Suspended>) -> Result<Guards, Error> {
+        let statements = Guards::default().statements(&mut postgres.transaction()?)?;
+        match choice {
+            None if !statements.is_empty() => Err(Error::Suspended(statements)),
+            None | Some(Suspended::Restore) => Ok(Guards::default()),
+            Some(Suspended::Leave) => Ok(Guards { are_left_off: true, ..Guards::default() }),
+        }
     }
 
     /// The statements that give them to PostgreSQL.
@@ -145,7 +165,9 @@ pub(super) fn restore(
     tell: &dyn Fn(News<'_>),
 ) -> Result<(), Error> {
     let statements = guards.statements(postgres)?.join("; ");
-    if !statements.is_empty() {
+    if !statements.is_empty() && guards.are_left_off {
+        tell(News::Progress(&format!("Not restoring on PostgreSQL: {statements}.")));
+    } else if !statements.is_empty() {
         tell(News::Progress(&format!("Restoring on PostgreSQL: {statements}.")));
         run_unless_held(postgres, &statements)?;
     }
