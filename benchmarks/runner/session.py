@@ -24,13 +24,14 @@ from .drivers.foreign import Pgledger, Sysbench, Tpcc
 from .drivers.jobs import Jobs
 from .drivers.pgbench import Pgbench
 from .drivers.queries import Queries
+from .drivers.stores import Stores
 from .drivers.workload import Workload
 from .results import Result
 from .servers import Server, Site, Tidepool
 from .trial import Trial
 
 DRIVERS: dict[str, type[Driver]] = {
-    it.__name__.lower(): it for it in (Backup, Jobs, Pgbench, Pgledger, Queries, Sysbench, Tpcc, Workload)
+    it.__name__.lower(): it for it in (Backup, Jobs, Pgbench, Pgledger, Queries, Stores, Sysbench, Tpcc, Workload)
 }
 FAILURES = (BenchmarkError, OSError, subprocess.TimeoutExpired)
 

@@ -13,7 +13,16 @@ const RESERVED_DESCRIPTORS: u64 = 16 << 10;
 
 /// Runs `main` on this thread, and doesn't wait for what it leaves behind, such as a name lookup.
 pub(crate) fn run<T>(main: impl Future<Output = Result<T, ServerError>>) -> Result<T, ServerError> {
-    let event_loop = Builder::new_current_thread().enable_all().build()?;
+    run_with(|_| {}, main)
+}
+
+pub(crate) fn run_with<T>(
+    set_up: impl FnOnce(&mut Builder),
+    main: impl Future<Output = Result<T, ServerError>>,
+) -> Result<T, ServerError> {
+    let mut builder = Builder::new_current_thread();
+    set_up(builder.enable_all());
+    let event_loop = builder.build()?;
     let outcome = event_loop.block_on(main);
     event_loop.shutdown_timeout(Duration::ZERO);
     outcome

@@ -5,6 +5,7 @@ mod displacement;
 mod fingerprint;
 mod lobby;
 mod placing;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -15,6 +16,7 @@ use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::State;
 use tidepool_net::{Link, Listener, Party, Secret, Service};
 use tidepool_raft::{ControlError, ControlPlane};
+use tidepool_store::planner::Planner;
 use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
 use tidepool_store_client::map::FEW_STORES;
 
@@ -36,7 +38,7 @@ struct Store {
     milestones: parking_lot::Mutex<BTreeMap<Milestone, SystemTime>>,
     control: ControlPlane,
     /// Held from reading the map until its next version is committed.
-    planning: tokio::sync::Mutex<()>,
+    planning: tokio::sync::Mutex<Planner>,
     /// Held while the lineage is read or written.
     settling: tokio::sync::Mutex<()>,
     recorder: Arc<dyn Recorder>,
@@ -57,7 +59,7 @@ pub fn run_store(
     recorder: Arc<dyn Recorder>,
 ) -> Result<(), ServerError> {
     tidepool_txn::panics::abort_unless_contained();
-    process::run(async {
+    process::run_with(steps::meter, async {
         let secret = options.cluster.admission()?;
         let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
         let http = process::listen(&options.http).await?;
@@ -350,6 +352,7 @@ impl Monitored for Store {
         }
         let (help, patience) = ("The silence that gets a node evicted.", self.control.patience());
         metrics.gauge("control_patience_milliseconds", help, patience.as_millis() as u64);
+        steps::export(metrics);
         // Among many stores, only the voters follow the control plane.
         let is_informed =
             map.members().count() <= FEW_STORES || map.voters().any(|it| it == self.id);

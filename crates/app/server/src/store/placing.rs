@@ -1,4 +1,6 @@
 //! Carrying the map between the control plane and a store's lanes, and, on the leader, changing it.
+//!
+//! This thread sends Raft's heartbeats and grants leases, so **no plan is worked out on it.**
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidepool_base::StoreId;
 use tidepool_membership::Command;
-use tidepool_store::planner::{self, Survey};
+use tidepool_store::planner::{self, Planner, Survey};
 use tidepool_store_client::map::{Handover, StoreState, Version};
 use tidepool_store_client::{COPIES, StoreMap};
 use tokio::time::{sleep, timeout};
@@ -29,6 +31,11 @@ impl Amendment {
     pub fn outcome(answer: Amended) -> Result<(StoreId, Arc<StoreMap>), ServerError> {
         answer.map_err(|refusal| ServerError::Refused(refusal.to_string()))
     }
+}
+
+async fn on_another_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 impl Store {
@@ -93,32 +100,37 @@ impl Store {
     pub(super) async fn amend(&self, amendment: Amendment) -> Option<Amended> {
         let _turn = self.planning.lock().await;
         let (surveys, committed) = (self.surveys_as_leader().await?, self.committed_map());
-        let base = planner::newest(&committed, &surveys);
+        let base = planner::newest(&committed, &surveys).clone();
         base.cluster?;
-        let next = match amendment {
+        let amending = on_another_thread(move || match amendment {
             Amendment::Enlist { store, address, zone } => {
-                planner::enlist(base, store, &address, zone.as_deref())
+                planner::enlist(&base, store, &address, zone.as_deref())
             }
             Amendment::Remove(store) => {
-                planner::remove(base, store, &surveys).map(|map| (map, store))
+                planner::remove(&base, store, &surveys).map(|map| (map, store))
             }
-        };
-        Some(match next {
+        });
+        Some(match amending.await {
             Ok((map, store)) => Ok((store, self.commit(map).await?)),
             Err(refusal) => Err(refusal),
         })
     }
 
     async fn plan(&self) -> Option<Arc<StoreMap>> {
-        let _turn = self.planning.lock().await;
-        let surveys = self.surveys_as_leader().await?;
-        self.commit(planner::next_map(&self.committed_map(), &surveys)?).await
+        let mut turn = self.planning.lock().await;
+        let (surveys, committed) = (self.surveys_as_leader().await?, self.committed_map());
+        let mut planner: Planner = std::mem::take(&mut turn);
+        let planning =
+            on_another_thread(move || (planner.take_turn(&committed, &surveys), planner));
+        let next;
+        (next, *turn) = planning.await;
+        self.commit(next?).await
     }
 
     /// `None` unless this store leads.
     pub(super) async fn settled_version(&self) -> Option<Option<Version>> {
-        let surveys = self.surveys_as_leader().await?;
-        Some(planner::settled_version(&self.committed_map(), &surveys))
+        let (surveys, committed) = (self.surveys_as_leader().await?, self.committed_map());
+        Some(on_another_thread(move || planner::settled_version(&committed, &surveys)).await)
     }
 
     /// A leader plans by what its own lanes hear. So one whose disk takes no write makes way, for a store whose disk does.

@@ -1,21 +1,24 @@
 //! Deciding the next version of the map, from what the stores say of themselves and of each other.
 //!
-//! It keeps no state, so any leader of the control plane can carry on from another. **No write's safety depends
+//! A plan rests on no state, so any leader of the control plane can carry on from another. **No write's safety depends
 //! on what it is told being fresh,** but for one step: a former holder's copy is freed on the word of stores that
 //! hold all of it. A stale report can otherwise cost only a needless move, or a wait.
 
+mod candidates;
+mod changes;
 mod founding;
 mod moves;
 mod roster;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidepool_base::StoreId;
 use tidepool_store_client::map::{Placement, StoreState, Version};
 use tidepool_store_client::{Lane, Slice, StoreMap};
 
+pub use self::changes::Planner;
 pub use self::founding::first_map;
 pub use self::roster::{Refusal, enlist, remove};
 use crate::peer::{Report, Word};
@@ -29,6 +32,8 @@ pub struct Survey {
     pub(crate) map: Arc<StoreMap>,
     pub(crate) healing_delay: Duration,
     pub(crate) stores: BTreeMap<StoreId, Sighting>,
+    /// Those that some store has heard within the healing delay. The lane that makes the survey does not spend time on it.
+    pub(crate) heard: OnceLock<BTreeSet<StoreId>>,
 }
 
 pub(crate) struct Sighting {
@@ -73,11 +78,12 @@ impl Survey {
     /// Whether no store has heard it for the healing delay. One that only the surveyor misses is not dead.
     fn is_dead(&self, store: StoreId) -> bool {
         let is_long = |silence: Duration| silence >= self.healing_delay;
-        let reports = self.stores.values().filter_map(|sighting| sighting.report.as_ref());
+        let heard = || {
+            let reports = self.stores.values().filter_map(|sighting| sighting.report.as_ref());
+            reports.flat_map(|it| &it.silences).filter(|it| !is_long(it.1)).map(|it| it.0).collect()
+        };
         self.stores.get(&store).is_some_and(|sighting| is_long(sighting.silence))
-            && reports
-                .flat_map(|it| &it.silences)
-                .all(|&(of, silence)| of != store || is_long(silence))
+            && !self.heard.get_or_init(heard).contains(&store)
     }
 }
 

@@ -1,13 +1,18 @@
 //! Which seats of one lane change hands, and when each handover takes its next step.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tidepool_base::{StoreId, mark, planted};
 use tidepool_store_client::map::{Cause, Handover, Placement, StoreState, Tenure};
 use tidepool_store_client::{COPIES, Lane, Seat, Slice, StoreMap};
 
+use super::candidates::Candidates;
 use super::{Survey, neighbours, trios};
 use crate::peer::Word;
+
+/// What a successor must keep free: for a move that restores a copy or parts two, and for any other.
+pub(super) const PERCENTS_FREE: [u64; 2] = [15, 30];
 
 /// Three stores need no more than one, since each holds everything.
 pub(super) fn least_slices(lane: Lane, stores: usize) -> usize {
@@ -60,8 +65,8 @@ struct Draft<'a> {
     lane: Lane,
     survey: &'a Survey,
     slices: Vec<Placement>,
-    /// By store: its seats, and the bytes that it has yet to get, once the handovers are done.
-    seats: Vec<usize>,
+    candidates: Candidates,
+    /// By store, what it has yet to get.
     incoming_bytes: Vec<u64>,
 }
 
@@ -80,22 +85,17 @@ fn others(placement: &Placement, seat: Seat) -> impl Iterator<Item = StoreId> + 
 impl<'a> Draft<'a> {
     fn of(map: &'a StoreMap, lane: Lane, survey: &'a Survey) -> Draft<'a> {
         let (slices, stores) = (map.placements(lane).to_vec(), map.stores.len());
-        let mut draft = Draft {
-            map,
-            lane,
-            survey,
-            slices,
-            seats: vec![0; stores],
-            incoming_bytes: vec![0; stores],
-        };
+        let is_member = |store| map.store(store).is_some_and(|it| it.state == StoreState::Member);
+        let candidates = Candidates::new(map, |store| is_member(store) && survey.is_well(store));
+        let mut draft =
+            Draft { map, lane, survey, slices, candidates, incoming_bytes: vec![0; stores] };
         (0..draft.slices.len()).for_each(|slice| draft.count(slice, 1));
         draft
     }
 
     fn count(&mut self, slice: Slice, sign: i8) {
         for store in future_holders(&self.slices[slice]) {
-            let seats = &mut self.seats[usize::from(store.0)];
-            *seats = seats.saturating_add_signed(sign.into());
+            self.candidates.add_seats(store, sign.into());
         }
         if let Some(Handover::Copying { successor, .. }) = self.slices[slice].handover {
             let bytes = i64::from(sign) * self.size_of(slice) as i64;
@@ -229,8 +229,11 @@ impl<'a> Draft<'a> {
 
     fn even_out(&mut self, slice: Slice) {
         let gain_in = |seat: Seat| {
-            let successor = self.best_successor(slice, seat, Cause::Balance)?;
             let (crowding, seats) = self.burden(slice, seat, self.slices[slice].seats[seat].store);
+            if (crowding, seats) <= (0, self.candidates.fewest_seats()? + 1) {
+                return None;
+            }
+            let successor = self.best_successor(slice, seat, Cause::Balance)?;
             let (crowding_there, seats_there) = self.burden(slice, seat, successor);
             ((crowding, seats) > (crowding_there, seats_there + 1))
                 .then(|| (crowding - crowding_there, seats, Reverse(seats_there), seat, successor))
@@ -245,20 +248,26 @@ impl<'a> Draft<'a> {
 
     /// Gives each trio an equal number of slices, those first of which it has the most copies already.
     fn gather_in(&mut self, trios: &[[StoreId; COPIES]]) {
-        let copies_in = |slice: Slice, trio: usize| {
-            future_holders(&self.slices[slice]).filter(|it| trios[trio].contains(it)).count()
-        };
-        let pairs =
-            (0..self.slices.len()).flat_map(|slice| (0..trios.len()).map(move |it| (slice, it)));
-        let mut pairs = Vec::from_iter(pairs);
-        pairs.sort_by_cached_key(|&(slice, trio)| Reverse(copies_in(slice, trio)));
+        let mut copies = BTreeMap::<(Slice, usize), usize>::new();
+        for (slice, placement) in self.slices.iter().enumerate() {
+            for holder in future_holders(placement) {
+                let trio = trios.partition_point(|it| it[COPIES - 1] < holder);
+                *copies.entry((slice, trio)).or_default() += 1;
+            }
+        }
+        let mut pairs = Vec::from_iter(copies.keys().copied());
+        pairs.sort_by_key(|pair| Reverse(copies[pair]));
+        // Then each slice that is left goes to the first trio with room.
+        let wishes = pairs.into_iter().map(|(slice, trio)| (slice, trio..trio + 1));
+        let wishes = wishes.chain((0..self.slices.len()).map(|slice| (slice, 0..trios.len())));
         let (share, mut left_over) =
             (self.slices.len() / trios.len(), self.slices.len() % trios.len());
         let (mut taken, mut is_placed) = (vec![0; trios.len()], vec![false; self.slices.len()]);
-        for (slice, trio) in pairs {
-            if is_placed[slice] || taken[trio] >= share + usize::from(left_over > 0) {
+        for (slice, mut wished) in wishes {
+            let has_room = |trio: &usize| taken[*trio] < share + usize::from(left_over > 0);
+            let Some(trio) = (!is_placed[slice]).then(|| wished.find(has_room)).flatten() else {
                 continue;
-            }
+            };
             left_over -= usize::from(taken[trio] == share);
             (is_placed[slice], taken[trio]) = (true, taken[trio] + 1);
             let placement = &self.slices[slice];
@@ -290,15 +299,14 @@ impl<'a> Draft<'a> {
     }
 
     fn best_successor(&self, slice: Slice, seat: Seat, cause: Cause) -> Option<StoreId> {
-        let members = self.map.members().map(|(store, _)| store);
-        let able = members.filter(|store| self.can_take((slice, seat), *store, cause));
-        able.min_by_key(|store| self.burden(slice, seat, *store))
+        let can_take = |store| self.can_take((slice, seat), store, cause);
+        self.candidates.best(others(&self.slices[slice], seat), can_take)
     }
 
     /// What speaks against `store` in that seat: the slice's other copies in its zone, and then its seats.
     fn burden(&self, slice: Slice, seat: Seat, store: StoreId) -> (usize, usize) {
-        let crowding = neighbours(self.map, store, others(&self.slices[slice], seat));
-        (crowding, self.seats[usize::from(store.0)])
+        let crowding = self.candidates.crowding(store, others(&self.slices[slice], seat));
+        (crowding, self.candidates.seats(store))
     }
 
     fn can_take(&self, (slice, seat): (Slice, Seat), store: StoreId, cause: Cause) -> bool {
@@ -306,7 +314,7 @@ impl<'a> Draft<'a> {
         let is_for_safety = matches!(cause, Cause::Silence | Cause::Removal)
             || (crowding(store) < crowding(self.slices[slice].seats[seat].store)
                 && !planted!(copies_stay_in_one_zone));
-        let percent_free = if is_for_safety { 15 } else { 30 };
+        let percent_free = PERCENTS_FREE[usize::from(!is_for_safety)];
         let bytes =
             || self.incoming_bytes[usize::from(store.0)].saturating_add(self.size_of(slice));
         self.slices[slice].role_of(store).is_none()

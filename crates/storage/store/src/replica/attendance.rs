@@ -192,6 +192,7 @@ impl Replica {
             map: self.map.clone(),
             healing_delay: self.config.healing_delays[self.lane as usize],
             stores: self.presences().map(sighting).chain([(self.config.me, own)]).collect(),
+            heard: Default::default(),
         }
     }
 

@@ -121,6 +121,7 @@ pub struct Cluster {
     pub map: Arc<StoreMap>,
     /// The store that plans, if any does.
     pub leader: Option<Party>,
+    pub planner: planner::Planner,
 }
 
 pub fn first_map(cluster: u64, zones: &[Option<&str>]) -> Arc<StoreMap> {
@@ -183,6 +184,7 @@ impl Cluster {
             index_bytes: None,
             map: Arc::default(),
             leader: None,
+            planner: Default::default(),
         };
         cluster.stores().into_iter().for_each(|store| cluster.boot(store));
         cluster

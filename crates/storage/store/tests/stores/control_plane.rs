@@ -13,10 +13,9 @@ use crate::cluster::{Cluster, Machine, store_id};
 impl Cluster {
     pub fn plan(&mut self) {
         let (now, mut map) = (self.now, self.map.clone());
-        let Some(leader) = self.leader.and_then(|it| self.machine(it).store.as_mut()) else {
-            return;
-        };
-        map = planner::next_map(&map, &leader.surveys()).map_or(map, Arc::new);
+        let machine = self.leader.map(|it| &mut self.machines[usize::from(store_id(it).0)]);
+        let Some(leader) = machine.and_then(|it| it.store.as_mut()) else { return };
+        map = self.planner.take_turn(&map, &leader.surveys()).map_or(map, Arc::new);
         leader.handle_map(now, &map);
         self.map = map;
     }

@@ -370,3 +370,33 @@ fn copies_of_the_disks_start_though_two_successors_need_each_other() {
     cluster.await_ready();
     audit(&mut cluster);
 }
+
+#[test]
+fn the_planner_rests_while_nothing_changes_and_misses_no_move() {
+    let zones = Vec::from_iter(["a", "b", "c"].map(Some).into_iter().cycle().take(9));
+    let mut cluster = Cluster::in_zones(&zones, 0);
+    cluster.await_balance();
+    cluster.leader = None;
+    let mut planner = planner::Planner::default();
+    let mut take_turns = |cluster: &mut Cluster, turns| {
+        let plans = planner.plans();
+        for _ in 0..turns {
+            cluster.run(20);
+            let (now, map) = (cluster.now, cluster.map.clone());
+            let leader = cluster.machine(A).store.as_mut().unwrap();
+            let next = planner.take_turn(&map, &leader.surveys());
+            assert_eq!(next, planner::next_map(&map, &leader.surveys()));
+            let map = next.map_or(map, Arc::new);
+            leader.handle_map(now, &map);
+            cluster.map = map;
+        }
+        planner.plans() - plans
+    };
+    assert_eq!(take_turns(&mut cluster, 100), 2);
+    cluster.crash(B);
+    take_turns(&mut cluster, 600);
+    assert_eq!(cluster.seats_of(Lane::Page, B), 0);
+    cluster.boot(B);
+    take_turns(&mut cluster, 600);
+    assert_ne!(cluster.seats_of(Lane::Page, B), 0);
+}
