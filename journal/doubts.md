@@ -28,7 +28,6 @@
 
 - A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
   bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
-- If most listed stores are down, and the one that answers is of another cluster with the same secret, a new process adopts that cluster. A list whose other stores have moved looks just the same, and must work.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
   A CHECK with such a list got 53200 at `--memory-mib 500`.
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.

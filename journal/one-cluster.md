@@ -26,8 +26,17 @@ where its map says. From then on it believes no address on its disk (`store/disp
 **What it lacks.** Demanding that a turn's number follow the lane's would do for a standby. But a restore's lanes skip numbers, and a lost lane of pages gets no further turn.
 So a turn names the latest confirmed turns of its run, in any lane. Naming only the last would not do, since answers come in another order than commits.
 
+**A new process.** It took the cluster of whoever answered, since a list whose other stores are down looks like one whose other stores have moved away.
+
+| Option | What decided |
+|---|---|
+| Require an id everywhere | Command lines that work must go on working |
+| Write the id into the secret's file, or beside it | Sites share that file, and a node keeps nothing on disk |
+| Require most of the list to answer | One store that remains must do, and `status` and `accept-loss` are needed when most are down |
+| **Require the cluster to know most of the list, or else `--cluster`** (`adoption.rs`) | A map keeps removed stores' addresses, and a store that was started with the old list still has that. A foreign store knows neither |
+
 ## What remains
 
-- If most listed stores are down and only a foreign one answers, a new process takes that one's cluster. The list looks just like one whose other stores have moved away, which must work.
+- Without `--cluster`, a list means the cluster that has taken over most of its addresses, or that once had them and still has one.
 - A restore's pages go straight to the stores. If the disks are copied and put back around the writing of a file, with no turn confirmed in between, nothing shows it.
 - A copy that has entered its addresses in its map is no longer displaced. If one of its stores never ran, the map still has the original's address for that one, so its lists must stay whole.

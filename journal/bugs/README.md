@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 898: 868 fixed, 9 refused, 8 left, 13 no bug.
+Of 902: 872 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -477,6 +477,7 @@ Of 898: 868 fixed, 9 refused, 8 left, 13 no bug.
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
 | wrong | [`go-back --accept-loss` set a sequence to an account number](accept-loss-misreads-account-numbers.md) | fixed |
+| wrong | [`go-back --accept-loss` forced row security again, though a migration had lifted it](accept-loss-undoes-a-migration.md) | fixed |
 | wrong | [Changes were sent after their transaction had taken the table out of the publication](changes-after-unpublishing-are-sent.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | fixed |
@@ -498,6 +499,7 @@ Of 898: 868 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [An import kept the old rows of a table that was replaced or rewritten](import-misses-a-replaced-table.md) | fixed |
 | wrong | [An import that had lost its lock could write beside its successor](import-outlives-its-lock.md) | fixed |
 | wrong | [An import changed generated values beside a check, and called the table equal](import-recomputes-values-beside-a-check.md) | fixed |
+| wrong | [An import changed generated values beside an index, with only a warning](import-recomputes-values-beside-an-index.md) | fixed |
 | wrong | [An import changed the order of text without consent](import-reorders-text.md) | fixed |
 | wrong | [An import reset a sequence that was set but not drawn from](import-resets-uncalled-sequences.md) | fixed |
 | wrong | [An increment through a partitioned table needed no replica identity](increment-skips-the-replica-identity.md) | fixed |
@@ -958,6 +960,7 @@ Of 898: 868 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [Two bad disks lost commits silently, though a survivor knew better](two-bad-disks.md) | fixed |
 | loss | [A cold start on two bad disks did not wait for a witness that had once been away](witness-that-was-away-not-awaited.md) | fixed |
 | loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |
+| wrong | [A new process adopted another cluster with the same secret](new-process-adopts-another-cluster.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
 | stop | [After a power cut and one lost disk, the cluster waited for a store that had died before](cold-start-waits-for-a-dead-store.md) | left |
 | stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
@@ -981,6 +984,7 @@ Of 898: 868 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |
 | stop | [A store that was paused does not serve again if another dies](paused-store-then-a-death.md) | left |
+| stop | [A disk that was put back stopped its store for an earlier, harmless start](put-back-disk-reopens-a-trial.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |

@@ -1,6 +1,6 @@
 # A disk that was put back stopped its store for an earlier, harmless start
 
-Area: stores. Kind: stall. Outcome: fixed.
+Area: stores. Kind: stop. Outcome: fixed.
 
 Found by the stores' storm at seed 244, in the change that [lets successors keep trials](successor-forgets-its-sources.md). It was in no release. The store waited for an operator, though only one disk had been bad at a time.
 

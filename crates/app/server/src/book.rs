@@ -1,9 +1,10 @@
 //! Finding all the stores, given any of them.
 //!
-//! A process's cluster is that of most of the listed stores that answer, and never changes. No answer of another's gets past here.
+//! A process's cluster is the one that `--cluster` names, or else that of most of the listed stores that answer, if it is
+//! [known to be meant](crate::adoption). It never changes, and no answer of another's gets past here.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::admin::{ForStore, ask_store};
+use crate::adoption::is_list_of;
 use crate::routes::{Detours, Routes};
 use crate::{Reached, ServerError, StoreStatus};
 
@@ -26,7 +28,7 @@ const QUICK_RETRY: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_secs(1);
 
 /// By address.
-type Answers = BTreeMap<String, Result<StoreStatus, ServerError>>;
+pub(crate) type Answers = BTreeMap<String, Result<StoreStatus, ServerError>>;
 
 pub type StoreStatuses = BTreeMap<StoreId, Reached<StoreStatus>>;
 
@@ -34,15 +36,19 @@ pub type StoreStatuses = BTreeMap<StoreId, Reached<StoreStatus>>;
 pub struct StoreBook {
     routes: Mutex<Routes>,
     cluster: Arc<OnceLock<ClusterId>>,
+    is_named: bool,
+    warning: Once,
     map: watch::Sender<Arc<StoreMap>>,
     addresses: Addresses,
 }
 
 impl StoreBook {
-    pub(crate) fn new(listed: &[String]) -> StoreBook {
+    pub(crate) fn new(listed: &[String], named: Option<ClusterId>) -> StoreBook {
         StoreBook {
             routes: Mutex::new(Routes::new(listed)),
-            cluster: Arc::default(),
+            cluster: Arc::new(named.map(OnceLock::from).unwrap_or_default()),
+            is_named: named.is_some(),
+            warning: Once::new(),
             map: watch::Sender::default(),
             addresses: Addresses::in_order(listed),
         }
@@ -71,7 +77,7 @@ impl StoreBook {
         self.routes.lock().detours(map, is_displaced)
     }
 
-    /// Set with the first map.
+    /// Set with the first map, unless it was named.
     pub(crate) fn cluster(&self) -> Arc<OnceLock<ClusterId>> {
         self.cluster.clone()
     }
@@ -79,8 +85,9 @@ impl StoreBook {
     pub fn learn(&self, map: &Arc<StoreMap>) {
         if map.version > self.map.borrow().version {
             let routes = self.routes.lock();
-            if let Some(cluster) = map.cluster.filter(|_| map.succeeds(&self.map())) {
-                self.cluster.get_or_init(|| cluster);
+            if let Some(cluster) = map.cluster.filter(|_| map.succeeds(&self.map()))
+                && *self.cluster.get_or_init(|| cluster) == cluster
+            {
                 self.addresses.replace(routes.addresses(map));
                 self.map.send_replace(map.clone());
             }
@@ -120,22 +127,47 @@ impl StoreBook {
     }
 
     fn newest_state(&self, answers: Answers) -> Result<State, ServerError> {
-        let foreign = Vec::from_iter(answers.iter().filter_map(|(address, answer)| {
+        let foreign = answers.iter().find_map(|(address, answer)| {
             Some((address.clone(), self.foreign_cluster_of(answer.as_ref().ok()?)?))
-        }));
-        let is_replaced = self.cluster.get().is_some() && 2 * foreign.len() > answers.len();
+        });
+        if let Some(cluster) = self.replacement_in(&answers) {
+            return Err(ServerError::Replaced(cluster));
+        }
         let stores = self.by_store(answers)?.into_values();
         let states = stores.filter_map(|it| Some(it.status.ok()?.control?.state));
-        match (states.max_by_key(|it| it.revision), foreign.into_iter().next()) {
-            (_, Some((_, cluster))) if is_replaced => Err(ServerError::Replaced(cluster)),
+        match (states.max_by_key(|it| it.revision), foreign) {
             (Some(state), _) => Ok(state),
             (None, Some((address, cluster))) => Err(ServerError::ForeignStore { address, cluster }),
             (None, None) => Err(ServerError::Refused("no store answers".into())),
         }
     }
 
+    /// Another cluster that most of the stores have, if it was not told which is its own.
+    fn replacement_in(&self, answers: &Answers) -> Option<ClusterId> {
+        self.cluster.get().filter(|_| !self.is_named)?;
+        let statuses = answers.values().flatten();
+        let foreign = Vec::from_iter(statuses.filter_map(|it| self.foreign_cluster_of(it)));
+        foreign.first().copied().filter(|_| 2 * foreign.len() > answers.len())
+    }
+
     fn foreign_cluster_of(&self, status: &StoreStatus) -> Option<ClusterId> {
         status.clusters().find(|its| self.cluster.get() != Some(its))
+    }
+
+    /// Why the process has no cluster yet, if only one has answered, and that will not do.
+    fn refusal_of(&self, answers: &Answers) -> Option<ServerError> {
+        let mut all = answers.iter().filter_map(|(address, answer)| {
+            Some((address.clone(), answer.as_ref().ok()?.clusters().next()?))
+        });
+        let (address, cluster) = all.next().filter(|_| self.map().cluster.is_none())?;
+        match self.cluster.get() {
+            _ if all.any(|(_, other)| other != cluster) => None,
+            Some(&named) => {
+                (named != cluster).then_some(ServerError::ForeignStore { address, cluster })
+            }
+            None if is_list_of(cluster, self.routes.lock().listed(), answers) => None,
+            None => Some(ServerError::UnprovedCluster { address, cluster }),
+        }
     }
 
     fn by_store(&self, mut answers: Answers) -> Result<StoreStatuses, ServerError> {
@@ -144,6 +176,8 @@ impl StoreBook {
         if !answers.values().any(Result::is_ok)
             && let Some((_, Err(error))) = answers.extract_if(.., |_, it| is_our_fault(it)).next()
         {
+            return Err(error);
+        } else if let Some(error) = self.refusal_of(&answers) {
             return Err(error);
         }
         let clusters =
@@ -172,7 +206,15 @@ impl StoreBook {
         secret: &Secret,
         is_enough: impl Fn(&Answers) -> bool,
     ) -> Answers {
-        self.ask_until(secret, FEW_STORES, is_enough).await
+        let answers = self.ask_until(secret, FEW_STORES, is_enough).await;
+        if let Some(refusal) = self.refusal_of(&answers) {
+            self.warning.call_once(|| tracing::warn!("waiting for its cluster: {refusal}"));
+        } else if let Some(other) = self.replacement_in(&answers) {
+            let advice = "to work with that, start this process again";
+            self.warning
+                .call_once(|| tracing::warn!("the stores now hold cluster {other}; {advice}"));
+        }
+        answers
     }
 
     /// Asks at `most` so many, until the answers so far are enough or there are no more to wait for.
@@ -190,9 +232,12 @@ impl StoreBook {
             (Answers::new(), BTreeSet::new(), FuturesUnordered::new());
         let mut fallbacks = BTreeSet::new();
         loop {
-            if answers.values().any(Result::is_err) {
-                let has_failed =
-                    |address: &String| answers.get(address).is_some_and(Result::is_err);
+            let is_failure = |answer: &Result<StoreStatus, _>| match answer {
+                Ok(status) => self.is_named && self.foreign_cluster_of(status).is_some(),
+                Err(_) => true,
+            };
+            if answers.values().any(is_failure) {
+                let has_failed = |address: &String| answers.get(address).is_some_and(is_failure);
                 fallbacks.extend(self.routes.lock().fallbacks(&self.map(), has_failed));
             }
             let mut wanted =
@@ -279,8 +324,10 @@ impl StoreBook {
             false => routes.listed().len().min(most),
         };
         let mut clusters = statuses().filter_map(|status| status.map.cluster);
-        let cluster =
-            self.map().cluster.or_else(|| clusters.find(|it| 2 * votes_for(*it) > voices));
+        let is_meant = |it: &ClusterId| {
+            2 * votes_for(*it) > voices && is_list_of(*it, routes.listed(), answers)
+        };
+        let cluster = self.cluster.get().copied().or_else(|| clusters.find(is_meant));
         let is_kin = |status: &&StoreStatus| cluster.is_some() && status.map.cluster == cluster;
         let mut has_news = false;
         for (address, answer) in answers {

@@ -15,6 +15,15 @@ pub enum ServerError {
     Twin { id: StoreId, address: String },
     #[error("the store at {address} belongs to another cluster, {cluster}")]
     ForeignStore { address: String, cluster: ClusterId },
+    #[error(
+        "the store at {address} belongs to cluster {cluster}, which does not know most of the listed \
+         stores, and those do not answer for it. If that is the cluster that you mean, say --cluster {cluster}"
+    )]
+    UnprovedCluster { address: String, cluster: ClusterId },
+    #[error("this is a directory of cluster {found}, but --cluster names {named}")]
+    ForeignDirectory { found: ClusterId, named: ClusterId },
+    #[error("a new cluster gets an id of its own, so leave out --cluster {0} (TIDEPOOL_CLUSTER)")]
+    NamedBeforeInit(ClusterId),
     #[error("the stores now hold another cluster, {0}; to act on that, run the command again")]
     Replaced(ClusterId),
     #[error(

@@ -32,18 +32,20 @@ pub struct Initialized {
 pub fn init(options: InitOptions) -> Result<Initialized, ServerError> {
     let given = std::env::var("TIDEPOOL_PASSWORD").ok().filter(|password| !password.is_empty());
     let password = given.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
-    let secret = options.cluster.admission()?;
+    let named = options.cluster.id;
+    let secret = options.cluster.clone().tied_to(None).admission()?;
     if !matches!(options.cluster.stores.len(), 1 | COPIES..=MAX_STORES) {
         return Err(ServerError::StoreCount(options.cluster.stores.len()));
     }
     let reminder = Instant::now() + REMINDER;
-    let mut founder = Founder { stores: options.cluster.stores, secret, reminder };
+    let mut founder = Founder { stores: options.cluster.stores, named, secret, reminder };
     let cluster = process::run(founder.create(tidepool_pgwire::scram_verifier(&password)))?;
     Ok(Initialized { cluster, generated_password: given.is_none().then_some(password) })
 }
 
 struct Founder {
     stores: Vec<String>,
+    named: Option<ClusterId>,
     secret: Secret,
     reminder: Instant,
 }
@@ -51,6 +53,9 @@ struct Founder {
 impl Founder {
     async fn create(&mut self, verifier: String) -> Result<ClusterId, ServerError> {
         let statuses = self.wait_for_stores().await?;
+        if let Some(named) = self.named {
+            return Err(ServerError::NamedBeforeInit(named));
+        }
         let with_data = statuses.iter().find_map(|status| status.data.cluster());
         if statuses.iter().flat_map(|status| &status.control).all(|control| control.is_blank) {
             // Data without a control plane is a cluster in trouble, not room for a new one.

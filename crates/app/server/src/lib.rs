@@ -4,6 +4,7 @@
 //! them, over the same authenticated links that they use among themselves.
 
 mod admin;
+mod adoption;
 mod advice;
 mod allocator;
 mod book;
@@ -41,7 +42,9 @@ pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain, turn_shortcuts, upgrade};
 pub use operator::{Basis, Mark, Operator, Overlap, Piece, Shipped, Turn, standby_time};
-pub use options::{ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address};
+pub use options::{
+    ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address, cluster_id,
+};
 pub use process::{StopSignals, reserve_descriptors};
 pub use progress::progress_bar;
 pub use status::{
@@ -49,6 +52,7 @@ pub use status::{
 };
 pub use store::{Fingerprint, Recorder, run_store};
 pub use store_links::StoreLinks;
+pub use tidepool_base::ClusterId;
 pub use tidepool_node::Witness;
 pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use clap::{Args, ValueEnum};
-use tidepool_base::Format;
+use tidepool_base::{ClusterId, Format};
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
@@ -27,6 +27,9 @@ pub struct ClusterOptions {
     #[arg(long, env = "TIDEPOOL_STORES", value_name = "HOST:PORT,...")]
     #[arg(required = true, value_delimiter = ',', value_parser = address)]
     pub stores: Vec<String>,
+    /// The cluster's id, as `tidepool status` shows it; no other cluster is then taken for it, whoever answers
+    #[arg(long = "cluster", env = "TIDEPOOL_CLUSTER", value_name = "ID", value_parser = cluster_id)]
+    pub id: Option<ClusterId>,
     /// A file of at least 32 characters, with mode 0600, that admits a process to the cluster
     #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
     #[arg(default_value = "/etc/tidepool/secret")]
@@ -196,12 +199,17 @@ impl StoreOptions {
 
 impl ClusterOptions {
     pub fn new(stores: Vec<String>, secret_file: PathBuf) -> ClusterOptions {
-        let (encrypt_loopback, newest_format, book) = Default::default();
-        ClusterOptions { stores, secret_file, encrypt_loopback, newest_format, book }
+        let (id, encrypt_loopback, newest_format, book) = Default::default();
+        ClusterOptions { stores, id, secret_file, encrypt_loopback, newest_format, book }
+    }
+
+    /// For that cluster alone, or for the one that the stores turn out to have.
+    pub fn tied_to(self, id: Option<ClusterId>) -> ClusterOptions {
+        ClusterOptions { id, book: Arc::default(), ..self }
     }
 
     pub fn book(&self) -> &StoreBook {
-        self.book.get_or_init(|| StoreBook::new(&self.stores))
+        self.book.get_or_init(|| StoreBook::new(&self.stores, self.id))
     }
 
     /// Checks the list of stores, and reads the secret.
@@ -216,6 +224,13 @@ impl ClusterOptions {
         let secret = secret.for_cluster(self.book().cluster());
         Ok(secret.knowing_formats_up_to(self.newest_format.map_or(Format::NEWEST, Format)))
     }
+}
+
+pub fn cluster_id(text: &str) -> Result<ClusterId, &'static str> {
+    text.trim()
+        .parse()
+        .map(ClusterId)
+        .map_err(|_| "expected the number that `tidepool status` shows")
 }
 
 fn zone(text: &str) -> Result<String, &'static str> {

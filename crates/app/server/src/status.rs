@@ -114,6 +114,7 @@ pub struct StoreStatus {
     pub newest_format: Format,
     /// How many its `--stores` lists.
     pub stores: usize,
+    pub(crate) listed: Vec<String>,
     pub uptime: Duration,
     pub processor_time: Duration,
     pub data: tidepool_store::Status,

@@ -195,7 +195,9 @@ impl Store {
     }
 
     fn is_foreign(&self, theirs: Option<ClusterId>) -> bool {
-        theirs.zip(self.data.status().cluster()).is_some_and(|(theirs, own)| theirs != own)
+        // An empty store has its cluster from the book, and must not be filled by another that has its address.
+        let own = self.data.status().cluster().or(self.arrival.secret.cluster());
+        theirs.zip(own).is_some_and(|(theirs, own)| theirs != own)
     }
 
     fn accept(self: &Arc<Self>, link: Link) {
@@ -205,6 +207,10 @@ impl Store {
             _ if greeting.callee != Party::Store(self.id) => {
                 let (caller, callee) = (greeting.caller, greeting.callee);
                 tracing::warn!(?caller, ?callee, "refused a call for another; compare --stores");
+            }
+            // A new node takes the cluster of the first voter that answers.
+            Service::Lease if self.is_foreign(greeting.cluster) => {
+                tracing::debug!(?greeting, "refused another cluster's node");
             }
             Service::Lease | Service::Consensus => self.control.accept(link),
             Service::Log | Service::Page if !self.is_foreign(greeting.cluster) => {

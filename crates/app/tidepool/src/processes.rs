@@ -71,6 +71,7 @@ pub fn init(options: Logged<InitOptions>) -> anyhow::Result<ExitCode> {
     match tidepool_server::init(options.start_logging()?) {
         Ok(Initialized { cluster, generated_password }) => {
             println!("Created cluster {cluster}. The user and the database are both tidepool.");
+            println!("To tie a machine to it, set TIDEPOOL_CLUSTER={cluster} there.");
             if let Some(password) = generated_password {
                 println!("The password is {password}\nIt is not shown again.");
             }

@@ -6,7 +6,7 @@ use anyhow::bail;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use tidepool_local::Manifest;
-use tidepool_server::ClusterOptions;
+use tidepool_server::{ClusterId, ClusterOptions};
 
 pub struct Whereabouts(Flags);
 
@@ -24,10 +24,14 @@ struct Flags {
     #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
     #[arg(default_value = "/etc/tidepool/secret")]
     secret_file: PathBuf,
+    /// The cluster's id; no other cluster is then taken for it, whoever answers
+    #[arg(long, env = "TIDEPOOL_CLUSTER", value_name = "ID", value_parser = tidepool_server::cluster_id)]
+    cluster: Option<ClusterId>,
 }
 
 impl Whereabouts {
     pub fn find(self) -> anyhow::Result<ClusterOptions> {
+        let id = self.0.cluster;
         let (stores, secret_file) = match self.0 {
             // On a store's machine, TIDEPOOL_DIR is the store's own directory.
             Flags { stores, secret_file: file, .. } if !stores.is_empty() => (stores, file),
@@ -39,7 +43,7 @@ impl Whereabouts {
             }
             _ => bail!("say which cluster, with --dir or with --stores and --secret-file"),
         };
-        Ok(ClusterOptions::new(stores, secret_file))
+        Ok(ClusterOptions::new(stores, secret_file).tied_to(id))
     }
 }
 
@@ -49,6 +53,7 @@ impl FromArgMatches for Whereabouts {
         let mut flags = Flags::from_arg_matches(matches)?;
         if is_flag("dir") && !is_flag("stores") {
             flags.stores.clear();
+            flags.cluster.take_if(|_| !is_flag("cluster"));
         }
         Ok(Whereabouts(flags))
     }

@@ -13,7 +13,8 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    Addresses, Greeting, Link, NetError, Party, Receiver, Secret, Sender, handshake, resolve,
+    Addresses, Greeting, Link, NetError, Party, Receiver, Secret, Sender, Service, handshake,
+    resolve,
 };
 
 /// Just under the kernel's first retransmission, after which it would back off for ever longer.
@@ -89,7 +90,10 @@ impl Dialer {
         secret: Secret,
         greeting: Greeting,
     ) -> Dialer {
-        let greeting = Greeting { callee: Party::Store(store), ..greeting };
+        // The address may have gone to another cluster, whose voters would admit the node.
+        let cluster =
+            greeting.cluster.or(secret.cluster().filter(|_| greeting.service == Service::Lease));
+        let greeting = Greeting { callee: Party::Store(store), cluster, ..greeting };
         Dialer::to(Target::Store(addresses.clone(), store), secret, greeting)
     }
 

@@ -276,6 +276,10 @@ impl Process {
                 .ask_some(&self.secret, tidepool_store_client::map::FEW_STORES)
                 .await
             {
+                // Its own stores may be yet to start.
+                Err(ServerError::UnprovedCluster { .. } | ServerError::ForeignStore { .. }) => {
+                    sleep(Duration::from_secs(1)).await;
+                }
                 Err(error) if !(has_heard_of_cluster && error.is_misconfiguration()) => {
                     return error;
                 }

@@ -49,6 +49,11 @@ impl Store {
             if map.cluster.is_none() && is_starting {
                 sleep(START_POLL).await;
                 continue;
+            } else if let (Some(found), Some(named)) =
+                (map.cluster, self.arrival.options.cluster.id)
+                && found != named
+            {
+                return Err(ServerError::ForeignDirectory { found, named });
             } else if !self.is_displaced_in(&map) {
                 break Strangers::default();
             }

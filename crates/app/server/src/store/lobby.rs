@@ -72,6 +72,7 @@ impl Arrival {
             zone: self.options.zone.clone(),
             newest_format: *self.secret.formats().end(),
             stores: self.options.cluster.stores.len(),
+            listed: self.options.cluster.stores.clone(),
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
             data: Status { logs: lane.clone(), pages: lane },
@@ -90,10 +91,14 @@ impl Arrival {
         listener: &mut Listener,
         directory: &DataDirectory,
     ) -> Result<StoreId, ServerError> {
-        let waiting = self.clone();
+        let (waiting, known) = (self.clone(), directory.id()?);
         let answering = async {
             loop {
-                let (mut link, status) = (listener.accept().await, waiting.status());
+                let (mut link, mut status) = (listener.accept().await, waiting.status());
+                // It has a cluster, though it can't yet say which.
+                if known.is_some() {
+                    status.data.logs.condition = Condition::Starting;
+                }
                 tokio::spawn(async move {
                     if link.greeting.service == Service::Admin
                         && let Ok(Question::Store(ForStore::Status)) = link.receiver.message().await
@@ -104,7 +109,6 @@ impl Arrival {
             }
         };
         let searching = async {
-            let known = directory.id()?;
             self.find_self(known.is_some()).await?;
             match known {
                 Some(id) if self.is_listed_as(id) => Ok(id),

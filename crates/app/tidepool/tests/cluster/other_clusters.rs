@@ -54,6 +54,70 @@ fn one_foreign_store_in_the_list_leads_no_tool_to_its_cluster() {
     }
 }
 
+fn id_of(cluster: &Cluster) -> String {
+    crate::healing::status(cluster)["cluster"].to_string().replace('"', "")
+}
+
+/// On the ports of `beside`, from `offset`.
+fn stray_node(beside: &Cluster, offset: u16) -> String {
+    let [sql, listen, http] = [0, 1, 2].map(|it| format!("127.0.0.1:{}", beside.port(offset + it)));
+    format!("node --name stray --threads 1 --sql {sql} --listen {listen} --http {http}")
+}
+
+#[test]
+fn a_foreign_store_that_answers_alone_is_not_taken_for_the_cluster() {
+    let bank = start("--nodes 1");
+    let other = with_secret_of(&bank, start("--nodes 2"));
+    rows(&mut bank.connect(0), "CREATE TABLE whose AS SELECT 'bank'");
+    bank.down();
+    let list = [(&bank, 0), (&bank, 1), (&other, 2)];
+    let backup = format!("backup --to {}/archive", bank.scratch().display());
+    for arguments in ["status", "drain node1", "check", &backup] {
+        let refusal = fail(&mut listing(&list, arguments));
+        assert!(refusal.contains(&format!("say --cluster {}", id_of(&other))), "{refusal}");
+    }
+    let [listen, http] = [30, 31].map(|it| format!("127.0.0.1:{}", bank.port(it)));
+    let store =
+        format!("store --listen {listen} --http {http} --dir {}/new", bank.scratch().display());
+    let mut processes =
+        [stray_node(&bank, 20), store].map(|it| Background::start(&mut listing(&list, &it)));
+    for process in &mut processes {
+        while !process.error_line().contains("waiting for its cluster") {}
+    }
+    bank.up();
+    eventually("the node serves", || bank.config(20).connect(NoTls).is_ok());
+    assert_eq!(rows(&mut bank.connect(20), "TABLE whose"), ["bank"]);
+    let has_new_store = |it: &Cluster| succeed(&mut it.tidepool(&["status"])).contains(&listen);
+    assert!(!has_new_store(&other));
+}
+
+#[test]
+fn a_named_cluster_is_the_only_one_that_is_taken() {
+    let bank = start("--nodes 1");
+    let other = with_secret_of(&bank, start("--nodes 2"));
+    rows(&mut bank.connect(0), "CREATE TABLE whose AS SELECT 'bank'");
+    let id = id_of(&bank);
+    let named = |list: &[(&Cluster, usize)], arguments: &str| {
+        listing(list, &format!("{arguments} --cluster {id}"))
+    };
+    for arguments in ["status", "drain node1", "check"] {
+        let refusal = fail(&mut named(&[(&other, 0), (&other, 1), (&other, 2)], arguments));
+        assert!(refusal.contains("belongs to another cluster"), "{refusal}");
+    }
+    // Its other stores have moved away, and another cluster's have moved in.
+    let list = [(&other, 0), (&other, 1), (&bank, 2)];
+    let _node = Background::start(&mut named(&list, &stray_node(&bank, 20)));
+    eventually("the node serves", || bank.config(20).connect(NoTls).is_ok());
+    assert_eq!(rows(&mut bank.connect(20), "TABLE whose"), ["bank"]);
+    other.down();
+    assert!(fail(&mut listing(&list, "check")).contains(&format!("say --cluster {id}")));
+    succeed(&mut named(&list, "check"));
+
+    let store = other.process("store0");
+    let refusal = fail(other.command(TIDEPOOL).args(&store.argv[1..]).env("TIDEPOOL_CLUSTER", &id));
+    assert!(refusal.contains(&format!("but --cluster names {id}")), "{refusal}");
+}
+
 #[test]
 fn one_store_of_a_copy_does_not_lead_to_the_original() {
     let bank = start("--nodes 2");

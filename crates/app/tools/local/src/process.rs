@@ -92,6 +92,7 @@ impl Process {
         command
             .args(self.arguments())
             .env_remove("TIDEPOOL_PASSWORD")
+            .env_remove("TIDEPOOL_CLUSTER")
             .stdin(Stdio::null())
             .stdout(open_log().map_err(Error::at(&self.log))?)
             .stderr(open_log().map_err(Error::at(&self.log))?);
