@@ -1,33 +1,36 @@
-//! Checks clients' certificates against each authority's newest list of revoked ones.
+//! Checks clients' certificates against the lists of revoked ones.
 //!
-//! Lists expire within days, so their file is read again whenever it has changed.
+//! **Invariant.** A certificate that any list of its authority names is refused, whatever that list's date, number or place in
+//! the file. Any other needs a list of its authority that has not expired. Lists expire within days, so their file is read
+//! again whenever it has changed.
 
-use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::{DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme};
-use x509_cert::crl::CertificateList;
-use x509_cert::der::Decode;
-use x509_cert::der::oid::db::rfc5280::ID_CE_CRL_NUMBER;
-use x509_cert::ext::pkix::CrlNumber;
+use rustls::server::{ClientCertVerifierBuilder, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
+    SignatureScheme,
+};
 
 use crate::SetupError;
-use crate::tls::read_all;
+use crate::tls::{der_element, der_elements, unreadable};
+
+const REVOKED: Error = Error::InvalidCertificate(CertificateError::Revoked);
 
 #[derive(Debug)]
 pub struct ClientVerifier {
     authorities: Authorities,
     subjects: Vec<DistinguishedName>,
-    current: Mutex<(Option<Edition>, Arc<dyn ClientCertVerifier>)>,
+    current: Mutex<(Option<Edition>, Arc<Lists>)>,
 }
 
 #[derive(Debug)]
@@ -45,6 +48,67 @@ struct Edition {
     changed_at: (i64, i64),
 }
 
+#[derive(Debug)]
+struct Lists {
+    /// Those that expire last come first.
+    all: Vec<List>,
+    /// rustls consults only the first list that has the name of a certificate's authority.
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+/// What is read here only chooses the lists that rustls is asked about.
+#[derive(Debug)]
+struct List {
+    encoded: CertificateRevocationListDer<'static>,
+    /// As digits, from the century on.
+    end: Vec<u8>,
+    serial_numbers: HashSet<Vec<u8>>,
+}
+
+impl List {
+    fn new(encoded: CertificateRevocationListDer<'static>) -> List {
+        // A version, an algorithm, the issuer, two times, and the entries if there are any.
+        let mut fields = signed_fields(&encoded).skip(4);
+        let end = match fields.next().unwrap_or_default() {
+            short if short.len() == "YYMMDDhhmmssZ".len() => [b"20", short].concat(),
+            long => long.to_vec(),
+        };
+        let entries = der_elements(fields.next().unwrap_or_default());
+        let serial_numbers = entries.filter_map(der_element).map(|it| it.0.to_vec()).collect();
+        drop(fields);
+        List { encoded, end, serial_numbers }
+    }
+
+    fn may_name(&self, certificate: &[u8]) -> bool {
+        signed_fields(certificate).nth(1).is_some_and(|it| self.serial_numbers.contains(it))
+    }
+}
+
+/// Of a certificate or a list.
+fn signed_fields(encoded: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let signed = der_element(encoded).and_then(|whole| der_element(whole.0));
+    der_elements(signed.unwrap_or_default().0)
+}
+
+/// The reader of PEM passes over whatever it does not know, and so would over a list that was appended carelessly.
+fn read_lists(path: &Path) -> Result<Vec<List>, SetupError> {
+    let bytes = std::fs::read(path).map_err(pem::Error::Io).map_err(unreadable(path))?;
+    let text = String::from_utf8_lossy(&bytes).replace("-----BEGIN", "\n-----BEGIN");
+    let lists =
+        CertificateRevocationListDer::pem_slice_iter(text.as_bytes()).map(|it| it.map(List::new));
+    let mut lists = lists.collect::<Result<Vec<_>, _>>().map_err(unreadable(path))?;
+    let is_binary = bytes.iter().any(|&byte| byte < b'\t');
+    let marks = ["BEGIN X509 CRL", "END X509 CRL"].map(|it| text.matches(it).count());
+    if is_binary || lists.is_empty() || marks != [lists.len(); 2] {
+        return Err(SetupError::Revocations {
+            path: path.into(),
+            cause: "it is not whole PEM".into(),
+        });
+    }
+    lists.sort_by(|left, right| right.end.cmp(&left.end));
+    Ok(lists)
+}
+
 impl Authorities {
     fn edition(&self) -> Option<Edition> {
         let file = std::fs::metadata(self.lists.as_ref()?).ok()?;
@@ -52,50 +116,68 @@ impl Authorities {
         Some(Edition { inode: file.ino(), bytes: file.len(), changed_at })
     }
 
-    fn verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, SetupError> {
-        let lists = self.lists.as_deref().map(newest_first).transpose()?;
-        // A client without a certificate is told so by the login, in words that it can show.
-        Ok(WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
-            .with_crls(lists.unwrap_or_default())
-            .enforce_revocation_expiration()
-            .allow_unauthenticated()
-            .build()?)
+    fn going_by<'a>(&self, lists: impl IntoIterator<Item = &'a List>) -> ClientCertVerifierBuilder {
+        WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
+            .with_crls(lists.into_iter().map(|it| it.encoded.clone()))
     }
-}
 
-/// rustls consults only the first list that speaks for a certificate.
-fn newest_first(path: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>, SetupError> {
-    let mut lists = Vec::new();
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    // Of two that are equally new, the later one in the file comes first.
-    for bytes in read_all::<CertificateRevocationListDer>(path)?.into_iter().rev() {
-        let list = CertificateList::from_der(&bytes)
-            .map_err(|cause| SetupError::Revocations { path: path.into(), cause })?;
-        lists.push((age(&list), list.tbs_cert_list.next_update, bytes));
+    fn read(&self) -> Result<Arc<Lists>, SetupError> {
+        let all = self.lists.as_deref().map(read_lists).transpose()?.unwrap_or_default();
+        match (self.going_by(&all).enforce_revocation_expiration().build(), &self.lists) {
+            (Err(VerifierBuilderError::InvalidCrl(cause)), Some(path)) => {
+                Err(SetupError::Revocations { path: path.clone(), cause: format!("{cause:?}") })
+            }
+            (verifier, _) => Ok(Arc::new(Lists { all, verifier: verifier? })),
+        }
     }
-    lists.sort_by(|left, right| left.0.cmp(&right.0));
-    if lists.iter().all(|(_, end, _)| end.is_some_and(|it| it.to_unix_duration() < now)) {
-        tracing::warn!(file = %path.display(), "every list of revoked certificates has expired");
-    }
-    Ok(lists.into_iter().map(|(.., bytes)| bytes).collect())
-}
 
-/// Its time counts only seconds, so its number decides a tie.
-fn age(list: &CertificateList) -> Reverse<(Duration, usize, Vec<u8>)> {
-    let mut extensions = list.tbs_cert_list.crl_extensions.iter().flatten();
-    let number = extensions.find(|it| it.extn_id == ID_CE_CRL_NUMBER);
-    let number = number.and_then(|it| CrlNumber::from_der(it.extn_value.as_bytes()).ok());
-    let digits = number.map(|it| it.0.as_bytes().to_vec()).unwrap_or_default();
-    Reverse((list.tbs_cert_list.this_update.to_unix_duration(), digits.len(), digits))
+    fn verify(
+        &self,
+        lists: &Lists,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let ask = |builder: ClientCertVerifierBuilder| {
+            builder.build().expect("it has taken these lists before").verify_client_cert(
+                leaf,
+                intermediates,
+                now,
+            )
+        };
+        let verified = match lists.verifier.verify_client_cert(leaf, intermediates, now) {
+            // An authority with a new key keeps its name, so the first list may be the other key's.
+            Err(
+                error @ (Error::InvalidCertRevocationList(_)
+                | Error::InvalidCertificate(CertificateError::BadSignature)),
+            ) => {
+                // A stranger must not cost that much.
+                ask(self.going_by([]))?;
+                let led_by = |first| self.going_by(std::iter::once(first).chain(&lists.all));
+                let mut verdicts =
+                    lists.all.iter().map(|it| ask(led_by(it).enforce_revocation_expiration()));
+                verdicts
+                    .find(|it| it.as_ref().err().is_none_or(|it| *it == REVOKED))
+                    .unwrap_or(Err(error))?
+            }
+            verdict => verdict?,
+        };
+        let revokes = |list: &List| {
+            intermediates.iter().chain([leaf]).any(|it| list.may_name(it))
+                && ask(self.going_by([list]).allow_unknown_revocation_status()).err()
+                    == Some(REVOKED)
+        };
+        if lists.all.iter().any(revokes) { Err(REVOKED) } else { Ok(verified) }
+    }
 }
 
 impl ClientVerifier {
     pub fn new(authorities: Authorities) -> Result<ClientVerifier, SetupError> {
-        let current = Mutex::new((authorities.edition(), authorities.verifier()?));
+        let current = Mutex::new((authorities.edition(), authorities.read()?));
         Ok(ClientVerifier { subjects: authorities.roots.subjects(), authorities, current })
     }
 
-    fn last(&self) -> Arc<dyn ClientCertVerifier> {
+    fn last(&self) -> Arc<Lists> {
         self.current.lock().1.clone()
     }
 
@@ -104,9 +186,9 @@ impl ClientVerifier {
         let (edition, current) = (self.authorities.edition(), &mut *self.current.lock());
         if edition != current.0 {
             current.0 = edition;
-            match self.authorities.verifier() {
-                Ok(verifier) => {
-                    current.1 = verifier;
+            match self.authorities.read() {
+                Ok(lists) => {
+                    current.1 = lists;
                     tracing::info!("read the lists of revoked certificates again");
                 }
                 Err(error) => tracing::error!(%error, "kept the earlier revoked certificates"),
@@ -116,6 +198,7 @@ impl ClientVerifier {
 }
 
 impl ClientCertVerifier for ClientVerifier {
+    /// A client without a certificate is told so by the login, in words that it can show.
     fn client_auth_mandatory(&self) -> bool {
         false
     }
@@ -131,7 +214,7 @@ impl ClientCertVerifier for ClientVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.refresh();
-        self.last().verify_client_cert(leaf, intermediates, now)
+        self.authorities.verify(&self.last(), leaf, intermediates, now)
     }
 
     fn verify_tls12_signature(
@@ -140,7 +223,7 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.last().verify_tls12_signature(message, leaf, signature)
+        self.last().verifier.verify_tls12_signature(message, leaf, signature)
     }
 
     fn verify_tls13_signature(
@@ -149,10 +232,10 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.last().verify_tls13_signature(message, leaf, signature)
+        self.last().verifier.verify_tls13_signature(message, leaf, signature)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.last().supported_verify_schemes()
+        self.last().verifier.supported_verify_schemes()
     }
 }

@@ -129,7 +129,7 @@ pub enum SetupError {
     #[error("the authorities for clients' certificates cannot be used: {0}")]
     Authorities(#[from] rustls::server::VerifierBuilderError),
     #[error("{} has a list of revoked certificates that is damaged, or not of version 2 (OpenSSL needs `crlnumber` for that): {cause}", path.display())]
-    Revocations { path: PathBuf, cause: x509_cert::der::Error },
+    Revocations { path: PathBuf, cause: String },
     #[error("could not make a TLS certificate: {0}")]
     SelfSigned(#[from] rcgen::Error),
 }

@@ -86,7 +86,7 @@ pub fn refusal_of_certificate(error: &std::io::Error) -> Option<String> {
     let cause = match error.get_ref()?.downcast_ref()? {
         rustls::Error::InvalidCertificate(Revoked) => "it is revoked".to_owned(),
         rustls::Error::InvalidCertificate(ExpiredRevocationListContext { .. }) => {
-            "its authority's newest list in --tls-client-crl has expired".to_owned()
+            "its authority's lists in --tls-client-crl have expired".to_owned()
         }
         rustls::Error::InvalidCertificate(UnknownRevocationStatus) => {
             "--tls-client-crl lacks a list of one of its authorities".to_owned()
@@ -101,14 +101,14 @@ pub fn refusal_of_certificate(error: &std::io::Error) -> Option<String> {
     Some(format!("the client's certificate was refused: {cause}"))
 }
 
-pub fn read_all<Item: PemObject>(path: &Path) -> Result<Vec<Item>, SetupError> {
+fn read_all<Item: PemObject>(path: &Path) -> Result<Vec<Item>, SetupError> {
     let items: Result<Vec<_>, _> = Item::pem_file_iter(path).and_then(Iterator::collect);
     let some =
         |items: Vec<_>| Some(items).filter(|it| !it.is_empty()).ok_or(pem::Error::NoItemsFound);
     items.and_then(some).map_err(unreadable(path))
 }
 
-fn unreadable(path: &Path) -> impl Fn(pem::Error) -> SetupError {
+pub fn unreadable(path: &Path) -> impl Fn(pem::Error) -> SetupError {
     |cause| SetupError::Unreadable { path: path.into(), cause }
 }
 
@@ -130,7 +130,7 @@ pub fn common_name(certificate: &[u8]) -> Option<String> {
     String::from_utf8(name.to_vec()).ok()
 }
 
-fn der_elements(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn der_elements(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let contents;
         (contents, input) = der_element(input)?;
@@ -155,7 +155,7 @@ fn end_point_hash(certificate: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// The contents of the first element, and what follows it.
-fn der_element(input: &[u8]) -> Option<(&[u8], &[u8])> {
+pub fn der_element(input: &[u8]) -> Option<(&[u8], &[u8])> {
     let (&[_tag, first], rest) = input.split_first_chunk()?;
     if first < 0x80 {
         return rest.split_at_checked(first.into());

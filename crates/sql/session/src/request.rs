@@ -162,8 +162,9 @@ impl Session {
     /// Whether a commit of the open transaction would do anything that must not be done twice.
     pub(crate) fn has_work_to_commit(&self) -> bool {
         self.transaction.as_ref().is_some_and(|it| it.written_bytes() > 0 || it.has_spilled())
-            || self.catalog.step_count() > 0
-            || self.notifications.mark() > 0
+            // A pool's reset may drop temporary tables, and may be repeated.
+            || self.catalog.step_count() > 0 && self.request.purpose != Some(Purpose::Reset)
+            || self.notifications.notifies()
     }
 
     /// Part of the open transaction's work is beyond any rollback.

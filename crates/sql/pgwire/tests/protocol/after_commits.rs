@@ -80,6 +80,7 @@ fn a_request_that_has_committed_no_change_is_still_told_to_retry() {
         for work in [
             &["BEGIN", "SELECT * FROM payments FOR UPDATE", "COMMIT"][..],
             &["SET application_name = 'teller'", "COMMIT"],
+            &["LISTEN jobs", "COMMIT"],
             &["BEGIN", "UPDATE payments SET id = 1 WHERE id = -1", "COMMIT"],
             &[PAYMENT[0], PAYMENT[1], "ROLLBACK"],
             &[PAYMENT[1]],
@@ -88,7 +89,7 @@ fn a_request_that_has_committed_no_change_is_still_told_to_retry() {
             assert_eq!(send(&mut client, &request), "ERROR 40001", "{work:?}");
         }
     }
-    assert_eq!(as_pipeline(&mut client, &["DISCARD PLANS", "SELECT fail('40001')"]), "ERROR 40001");
+    assert_eq!(as_pipeline(&mut client, &["DISCARD ALL", "SELECT fail('40001')"]), "ERROR 40001");
 }
 
 #[test]

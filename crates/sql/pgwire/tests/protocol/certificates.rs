@@ -71,17 +71,51 @@ impl Authority {
 const CERTIFIED: &str = "sslmode=require sslcert=tidepool.crt sslkey=tidepool.key";
 
 #[test]
-fn an_authoritys_newest_list_counts_wherever_it_is_in_the_file() {
+fn any_list_revokes_wherever_it_is_in_the_file() {
     let bank = Authority::new();
     bank.issue("tidepool", EXTENSIONS);
     let same_second = "-gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20990101000000Z";
     let old = bank.ca(same_second);
+    let dated_ahead =
+        bank.ca("-gencrl -crl_lastupdate 20980101000000Z -crl_nextupdate 20990601000000Z");
     bank.ca("-revoke tidepool.crt");
     let logs_in =
         |lists: &[&str]| bank.logs_in(&TestServer::with(bank.options(&lists.concat())), CERTIFIED);
     assert!(logs_in(&[&old]));
     for new in [bank.ca(same_second), bank.ca("-gencrl")] {
         assert_eq!([logs_in(&[&old, &new]), logs_in(&[&new, &old])], [false; 2]);
+        assert!(!logs_in(&[old.trim_end(), &new]));
+        assert!(!logs_in(&[&dated_ahead, &new]));
+    }
+}
+
+#[test]
+fn an_authority_with_a_new_key_has_lists_for_both() {
+    let [old, new] = [(); 2].map(|()| Authority::new());
+    let both = [&old, &new];
+    both.iter().for_each(|it| it.issue("tidepool", &format!("{EXTENSIONS} -set_serial 7")));
+    let options = old.options(&both.map(|it| it.ca("-gencrl")).concat());
+    old.write(
+        "both.crt",
+        &both.map(|it| std::fs::read_to_string(it.path("ca.crt")).unwrap()).concat(),
+    );
+    let server =
+        TestServer::with(ClientOptions { tls_client_ca: Some(old.path("both.crt")), ..options });
+    assert_eq!(both.map(|it| it.logs_in(&server, CERTIFIED)), [true, true]);
+    let earlier = new.ca("-gencrl -crldays 60");
+    new.ca("-revoke tidepool.crt");
+    old.write("lists", &(earlier + &both.map(|it| it.ca("-gencrl")).concat()));
+    assert_eq!(both.map(|it| it.logs_in(&server, CERTIFIED)), [true, false]);
+}
+
+#[test]
+fn no_part_of_the_file_is_passed_over() {
+    let bank = Authority::new();
+    let list = bank.ca("-gencrl");
+    for damaged in [&list[..100], &list[100..], "0\u{2}\u{1}\u{1}"] {
+        for lists in [[&list, damaged], [damaged, &list]] {
+            assert!(Server::new(&bank.options(&lists.concat())).is_err(), "{lists:?}");
+        }
     }
 }
 

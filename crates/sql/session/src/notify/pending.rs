@@ -184,6 +184,11 @@ impl Notifications {
         !self.wanted().iter().eq(self.channels())
     }
 
+    /// Whether the transaction will send any notification.
+    pub fn notifies(&self) -> bool {
+        !self.distinct.is_empty()
+    }
+
     pub fn is_listening(&self) -> bool {
         !self.listening.is_empty()
     }
