@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 902: 872 fixed, 9 refused, 8 left, 13 no bug.
+Of 906: 877 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -781,6 +781,7 @@ Of 902: 872 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A call ignored its arguments' domains](calls-ignored-domains.md) | fixed |
 | wrong | [ON UPDATE CASCADE left an orphan if the new key was rounded back to the old one](cascade-rounds-back-to-the-old-key.md) | fixed |
 | wrong | [A cascade deleted a row that another key RESTRICTs](cascade-took-a-restricted-row.md) | fixed |
+| wrong | [The catalogs left out some options, and printed moments in UTC](catalogs-left-out-what-was-declared.md) | fixed |
 | wrong | [COMMIT was allowed in a loop over UPDATE ... RETURNING](commit-in-a-loop-over-a-write.md) | fixed |
 | wrong | [CREATE TABLE AS lost the domain of a UNION, a function or a COALESCE](computed-column-loses-its-domain.md) | fixed |
 | wrong | [A WHERE missed a setting that its own statement had changed](condition-misses-a-new-setting.md) | fixed |
@@ -840,6 +841,7 @@ Of 902: 872 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [The default of a polymorphic parameter was rounded](polymorphic-default-is-rounded.md) | fixed |
 | wrong | [A portal took its snapshot and its locks at Execute, and not at Bind](portal-began-at-execute.md) | fixed |
 | wrong | [The pretty form of a constraint dropped TRIM's brackets](pretty-constraint-dropped-trims-brackets.md) | fixed |
+| wrong | [A printed definition called another overload than the kept one](printed-definition-meant-something-else.md) | fixed |
 | wrong | [A regular expression knew all of Unicode's letters under COLLATE "C"](regular-expression-ignored-collation-c.md) | fixed |
 | wrong | [After a rename, DDL missed another connection's temporary view](rename-hides-a-temporary-view.md) | fixed |
 | wrong | [A replaced function revived a stale index](replaced-function-revived-a-stale-index.md) | fixed |
@@ -870,9 +872,10 @@ Of 902: 872 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [The temporary schema was passed over in the search path](temporary-schema-was-missed-in-the-path.md) | fixed |
 | wrong | [A total over a sorted view counted only one page](total-over-a-sorted-view.md) | fixed |
 | wrong | [Two volatile calls became one](two-volatile-calls-become-one.md) | fixed |
-| wrong | [A unique index ignored the equality of its operator class](unique-index-ignored-its-operator-class.md) | left |
+| wrong | [A unique index ignored the equality of its operator class](unique-index-ignored-its-operator-class.md) | fixed |
 | wrong | [A partition's own UNIQUE was silently not made](unique-of-a-partition-was-dropped.md) | fixed |
 | wrong | [An unused aggregate's volatile argument never ran](unused-aggregate-skipped-its-effects.md) | fixed |
+| wrong | [After an upgrade, a unique index could take a duplicate](unverified-index-took-duplicates.md) | fixed |
 | wrong | [An UPDATE OF trigger did not fire through a parent, or for a generated column](update-of-trigger-was-skipped.md) | fixed |
 | wrong | [An UPDATE computed generated columns and checked domains that it did not touch](update-redid-untouched-columns.md) | fixed |
 | wrong | [An upgrade kept a call's old type in indexes and views](upgrade-kept-a-calls-old-type.md) | fixed |
@@ -905,6 +908,7 @@ Of 902: 872 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [Checks that waited for their turn filled a node's memory](waiting-checks-fill-memory.md) | fixed |
 | promise | [One ALTER TABLE could not add a foreign key before the key that it refers to](alter-table-in-the-order-written.md) | fixed |
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
+| promise | [A cascade took a row that its trigger had changed, and an increment skipped a check that had changed](cascade-or-increment-passed-what-had-changed.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
 | promise | [A deferred check failed where PostgreSQL has none](deferred-check-knows-no-row.md) | fixed |
 | promise | [A deferred unique check came before the trigger that mends it](deferred-unique-check-comes-too-early.md) | fixed |

@@ -8,8 +8,9 @@ Found while trying `answers/upgrade_leaves_old_definitions.py` without an upgrad
 
 **Fix.** Views, function bodies, defaults, policies and triggers get those too.
 
-**Left** (`answers/restored_call_reaches_another_overload.py`). The other kinds were tried, and each broke something that works. A cast to a domain of a limited length cuts a value that
-the call turns down with 22001. One to a domain with a collation overrode the argument's COLLATE. A table's check with the cast no longer matched its parent's older text, so ATTACH PARTITION failed. So no check, index or generated column gets them, nor does an aggregate's call. The printer of policies and triggers drops a cast from a domain to a base that has no modifier. Texts that are already stored stay as they are.
+The other kinds were tried, and each broke something that works. A cast to a domain of a limited length cuts a value that
+the call turns down with 22001. One to a domain with a collation overrode the argument's COLLATE. A table's check with the cast no longer matched its parent's older text, so ATTACH PARTITION failed.
+So those get their casts [only when they are printed](printed-definition-meant-something-else.md).
 
 **Cost.** The texts of new views have more casts, as in PostgreSQL.
 

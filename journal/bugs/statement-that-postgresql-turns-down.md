@@ -21,7 +21,7 @@ which PostgreSQL accepts. An update or a deletion of a child therefore postpones
 
 **What is left.** The orphans of SET DEFAULT are checked after the action's own triggers. A write of no rows may pass [a partition without a replica identity](replica-identity-went-by-a-guess.md).
 A row that a trigger returns is fitted to the columns' modifiers. In PL/pgSQL a record does not hide a table's column, and its field may change its type.
-A generated column may be set to DEFAULT through a view. An increment does not try a valid check on other columns again, and so passes a row that a replaced function would now turn down. A cascade takes a row as its own trigger has left it.
+A generated column may be set to DEFAULT through a view.
 
 **Cost.** A program that relied on one of these now gets PostgreSQL's error.
 

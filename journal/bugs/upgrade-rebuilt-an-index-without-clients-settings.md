@@ -9,7 +9,7 @@ Found by a test of [an earlier fix](upgrade-missed-indexes-of-mended-queries.md)
 **Fix.** A bare SELECT INTO no longer counts. An index that is in doubt only for its queries is not rebuilt if it shows a sign of the time zone, the role, `current_setting` or row security
 (`may_follow_settings`). It still checks writes, no query reads it, and `tidepool check` names it.
 
-**Left.** That is a guess. It misses DateStyle, and is not made for the other doubts (the known issue `answers/upgrade_leaves_old_definitions.py`).
+That was too narrow a guess: see [the next fix](unverified-index-took-duplicates.md).
 
 **Test.** `its_sound_indexes_are_not_rebuilt_without_their_clients_settings`.
 

@@ -8,8 +8,7 @@ An independent test of [an earlier fix](bare-tableoid-took-the-first-table.md) f
 
 **Fix.** All stored SQL keeps its first table's.
 
-**What is left.** A dump prints the bare name, so a restore refuses such a view or body, as PostgreSQL would: `answers/upgrade_leaves_old_definitions.py`. No step of the upgrade respells texts.
-The earlier fix stays, since an ambiguous query that is answered is worse than this error.
+A dump printed the bare name, which [a later fix](printed-definition-meant-something-else.md) mended.
 
 **Cost.** None.
 

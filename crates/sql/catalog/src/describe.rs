@@ -52,8 +52,11 @@ impl Index {
     /// What the index's own columns are called.
     pub fn column_names(&self, table: &Table) -> Vec<String> {
         let parts = self.parts.iter().map(|part| match &part.source {
-            IndexSource::Column(position) => table.column(*position).name.clone(),
-            IndexSource::Expression(text) => function_called(text).unwrap_or("expr").to_lowercase(),
+            _ if let Some(at) = part.written_column(table) => table.column(at).name.clone(),
+            IndexSource::Expression(text) if let Some(name) = function_called(text) => {
+                name.to_lowercase()
+            }
+            _ => "expr".to_owned(),
         });
         let included = self.included.iter().map(|&position| table.column(position).name.clone());
         let mut names: Vec<String> = Vec::new();
@@ -66,9 +69,14 @@ impl Index {
     }
 
     pub fn part_text(&self, table: &Table, part: usize) -> Option<String> {
-        Some(match &self.parts.get(part)?.source {
+        let part = self.parts.get(part)?;
+        Some(match &part.source {
             IndexSource::Column(position) => table.column_list(&[*position]),
-            IndexSource::Expression(text) if function_called(text).is_some() => text.to_string(),
+            IndexSource::Expression(text)
+                if function_called(text).is_some() || part.written_column(table).is_some() =>
+            {
+                text.to_string()
+            }
             IndexSource::Expression(text) => format!("({text})"),
         })
     }
@@ -178,6 +186,11 @@ pub(crate) struct Describer<'a> {
 }
 
 impl Viewer {
+    /// See [`Describer::shortened`].
+    pub fn shortened(&self, expression: &str) -> String {
+        self.describer().shortened(expression)
+    }
+
     pub(crate) fn describer(&self) -> Describer<'_> {
         Describer { catalog: &self.catalog, path: &self.path }
     }

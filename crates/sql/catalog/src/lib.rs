@@ -10,6 +10,7 @@ mod access;
 mod annotations;
 mod brackets;
 mod cache;
+mod client_settings;
 mod collation;
 mod database;
 mod deferral;
@@ -34,6 +35,7 @@ mod names;
 mod news;
 mod object;
 mod old_calls;
+mod operator_class;
 mod outcomes;
 mod overtaken;
 mod parents;
@@ -97,6 +99,7 @@ pub use object::{
     Returns, Schema, Sequence, SequencePosition, View, ViewOptions,
 };
 pub use old_calls::{Doubt, OldCalls};
+pub use operator_class::type_compared_by;
 pub use outcomes::TransactionStatus;
 pub use overtaken::overtaken;
 pub use partition::{
@@ -105,7 +108,7 @@ pub use partition::{
 };
 pub use policy::Policy;
 pub use publication::{Listing, Publication, Route};
-pub use references::{Cause, Children, Link, Obligation, lock_parent_rows};
+pub use references::{Cause, Children, Link, Obligation, already_modified, lock_parent_rows};
 pub use refill::Refill;
 pub use replayed::ReplayedCatalogs;
 pub use resolver::{FoundType, SearchPath, TEMPORARY_SCHEMA_NAME};

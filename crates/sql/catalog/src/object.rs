@@ -373,9 +373,28 @@ pub struct View {
     /// All are INSTEAD OF, and they are in order of name. They are stored beside the rest.
     #[serde(with = "stored_form::omitted")]
     pub triggers: Vec<crate::Trigger>,
+    /// See [`View::listed_options`]. They are stored there too, but not by earlier releases.
+    #[serde(with = "stored_form::omitted")]
+    pub written_options: Vec<String>,
 }
 
 impl View {
+    /// Its options as they were written, each as `name=value`.
+    pub fn listed_options(&self) -> Vec<String> {
+        if !self.written_options.is_empty() {
+            return self.written_options.clone();
+        }
+        let ViewOptions { check, security_invoker, security_barrier } = self.options;
+        let check = check
+            .map(|cascades| if cascades { "check_option=cascaded" } else { "check_option=local" });
+        let all = [
+            security_invoker.then_some("security_invoker=true"),
+            security_barrier.then_some("security_barrier=true"),
+            check,
+        ];
+        all.into_iter().flatten().map(str::to_owned).collect()
+    }
+
     /// Its columns and triggers, for the code that handles those of tables.
     pub fn as_table(&self) -> crate::Table {
         let (name, access) = (self.name.clone(), self.access.clone());
@@ -413,6 +432,9 @@ pub struct Sequence {
     pub cycles: bool,
     /// If above 1, the fewest values that a node draws at a time.
     pub cache: i64,
+    /// Declared UNLOGGED. It is logged all the same. Stored like [`Function::is_original`].
+    #[serde(skip)]
+    pub unlogged: bool,
     /// The table and column that it is dropped with.
     pub owned_by: Option<(ObjectId, u16)>,
     pub access: Access,
@@ -438,6 +460,7 @@ impl Sequence {
             cache: 1,
             owned_by: None,
             access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
+            unlogged: false,
             comment: None,
         }
     }
@@ -487,6 +510,9 @@ pub struct Function {
     /// For one call: it is declared IMMUTABLE, and may read tables all the same.
     #[serde(skip)]
     pub may_read: bool,
+    /// It is known never to have been replaced or altered in what it does. It is stored after the rest, since expressions embed that.
+    #[serde(skip)]
+    pub is_original: bool,
     /// In the order declared. The columns of RETURNS TABLE come last.
     pub parameters: Vec<Parameter>,
     pub returns: Returns,

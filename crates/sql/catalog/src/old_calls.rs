@@ -23,20 +23,20 @@ pub struct OldCalls {
     /// Until [`Catalog::decide_doubts`], these are judged by the present functions.
     undecided: Vec<ObjectId>,
     unverified: Vec<ObjectId>,
+    /// An earlier release listed some of the unverified ones here.
     colliding: Vec<ObjectId>,
     /// Stored at the end of the definition.
     #[serde(with = "stored_form::omitted")]
     pub(crate) untried: Vec<ObjectId>,
 }
 
-/// What the upgrade has made of an index that may have such a call. No query reads it until it is rebuilt.
+/// What the upgrade has made of an index that may have such a call. Until it is rebuilt, no query reads it, and if it
+/// is a constraint it takes no new keys.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Doubt {
     Untried,
-    /// Its expressions failed, or may need a client's settings. That says nothing against it, so it still checks writes.
+    /// Its expressions failed, or may need a client's settings, or today's answers break its constraint.
     Unverified,
-    /// Today's answers break its constraint.
-    Colliding,
 }
 
 impl OldCalls {
@@ -57,7 +57,6 @@ impl OldCalls {
         match doubt {
             Some(Doubt::Untried) => self.untried.push(index),
             Some(Doubt::Unverified) => self.unverified.push(index),
-            Some(Doubt::Colliding) => self.colliding.push(index),
             None => {}
         }
     }
@@ -69,45 +68,24 @@ impl Catalog {
         let lists = [
             (untried, Doubt::Untried),
             (unverified, Doubt::Unverified),
-            (colliding, Doubt::Colliding),
+            (colliding, Doubt::Unverified),
         ];
         let recorded = lists.into_iter().find(|it| it.0.contains(&index.id));
         recorded.map(|it| it.1).or_else(|| {
-            undecided.contains(&index.id).then(|| self.first_doubt_about(table, index)).flatten()
+            let has_old_calls = |text| self.has_old_calls(table, text);
+            (index.ignores_a_class()
+                || undecided.contains(&index.id) && index.texts().any(has_old_calls))
+            .then_some(Doubt::Untried)
         })
     }
 
-    fn first_doubt_about(&self, table: &Table, index: &Index) -> Option<Doubt> {
-        if index.texts().any(|text| self.may_answer_otherwise(table, text)) {
-            return Some(Doubt::Untried);
-        }
-        // Most of these are sound, and a rebuild under other settings than their writers' would spoil them.
-        index.texts().any(|text| self.reaches_mended_sql(text)).then(|| {
-            if self.may_follow_settings(table, index) { Doubt::Unverified } else { Doubt::Untried }
-        })
+    fn has_old_calls(&self, table: &Table, text: &StoredSql) -> bool {
+        self.may_answer_otherwise(table, text) || self.reaches_mended_sql(text)
     }
 
-    /// Whether its entries may depend on a client's time zone, role or custom settings.
-    fn may_follow_settings(&self, table: &Table, index: &Index) -> bool {
-        const SIGNS: [&str; 7] = [
-            "current_setting",
-            "current_user",
-            "session_user",
-            "timestamptz",
-            "timetz",
-            "time zone",
-            "to_timestamp",
-        ];
-        let has_sign = |text: &str| SIGNS.iter().any(|it| text.contains(it));
-        let has_zone = |it: &Column| has_sign(&it.data_type.to_string());
-        index.reads.iter().any(|&at| has_zone(table.column(at)))
-            || index.texts().flat_map(|text| self.old_functions_reached(text)).any(|function| {
-                let definition = function.definition.to_lowercase();
-                has_sign(&definition)
-                    || self.tables().any(|it| {
-                        it.has_row_security && definition.contains(&it.name.to_lowercase())
-                    })
-            })
+    /// Whether its parts may get other types when it is rebuilt.
+    pub fn may_have_old_types(&self, index: &Index) -> bool {
+        index.ignores_a_class() || index.texts().any(|it| self.may_have_widened(&it.uses))
     }
 
     /// The old indexes whose doubt a change of functions or domains could still raise or lift.
@@ -130,7 +108,7 @@ impl Catalog {
     /// Whether such a release may have put its rows in other partitions than this one would.
     pub fn key_has_old_calls(&self, table: &Table) -> bool {
         table.partitioning.iter().flat_map(|it| &it.key).any(|part| {
-            matches!(&part.source, IndexSource::Expression(text) if self.may_answer_otherwise(table, text) || self.reaches_mended_sql(text))
+            matches!(&part.source, IndexSource::Expression(text) if self.has_old_calls(table, text))
         })
     }
 

@@ -79,7 +79,7 @@ impl Table {
             return Some(self.live_columns().map(|it| it.0).collect());
         }
         match self.index(self.identity_index()?) {
-            Some(index) => index.plain_columns(),
+            Some(index) => index.written_columns(self),
             None => Some(self.key_columns().to_vec()),
         }
     }

@@ -230,7 +230,16 @@ impl Children<'_> {
             };
             let at = RowKey { tree: self.link.child.tree, key };
             let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
-            let Locked { row: newest, changed, lock, .. } = locked.expect("a wait skips nothing");
+            let Locked { row: newest, changed, rewritten, lock, .. } =
+                locked.expect("a wait skips nothing");
+            // The action comes to each row once, so this is the work of a trigger or a function that it has run.
+            if rewritten
+                && mode.writes()
+                && let Some(seen) = Box::pin(self.view.get(&at)).await?
+                && self.link.matching(&seen, self.reference)?.is_some()
+            {
+                return Err(already_modified());
+            }
             if changed {
                 if transaction.fixed_snapshot().is_some() && (mode.writes() || newest.is_none()) {
                     return Err(EngineError::ConcurrentUpdate.into());
@@ -250,6 +259,14 @@ impl Children<'_> {
             }
         }
     }
+}
+
+pub fn already_modified() -> SqlError {
+    sql_error!(
+        TRIGGERED_DATA_CHANGE_VIOLATION,
+        "tuple to be updated was already modified by an operation triggered by the current command"
+    )
+    .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger.")
 }
 
 impl CatalogSession {

@@ -40,6 +40,8 @@ const FORMAT: i64 = 3;
 /// A field that is added at the very end of a kind of object needs no new format, if a zero byte
 /// stands for its default. Rows from before it are read with so many zeros after them.
 const LATER_FIELDS: usize = 16;
+/// What follows a table, when it is all empty.
+const NO_PARTS_OF_A_TABLE: [u8; 3] = [0; 3];
 
 /// In place of a database, for roles and for the databases themselves.
 pub(crate) const SHARED: ObjectId = ObjectId(0);
@@ -83,6 +85,10 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
             let old_calls = &table.old_calls;
             encode(&(Stored(&object), Some(Stored(old_calls)), columns, &old_calls.untried))
         }
+        Some(Object::Function(it)) => {
+            encode(&(Stored(&object), NO_PARTS_OF_A_TABLE, it.is_original))
+        }
+        Some(Object::Sequence(it)) => encode(&(Stored(&object), NO_PARTS_OF_A_TABLE, it.unlogged)),
         _ => encode(&Stored(&object)),
     };
     // A view, an index or a trigger is a part of another definition, so nothing can be added at its end.
@@ -99,8 +105,14 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
             (authors.is_some() || all.iter().any(|it| *it != Default::default()))
                 .then(|| encode(&all))
         }
-        Some(Object::View(view)) if !view.triggers.is_empty() || view.options.security_barrier => {
-            Some(encode(&Stored((&view.triggers, view.options.security_barrier))))
+        Some(Object::View(view))
+            if !view.triggers.is_empty() || !view.listed_options().is_empty() =>
+        {
+            Some(encode(&Stored((
+                &view.triggers,
+                view.options.security_barrier,
+                &view.written_options,
+            ))))
         }
         _ => None,
     };
@@ -176,17 +188,20 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
     let mut fields = Fields::of(row);
     match (fields.next(), fields.next()) {
         (Some(Field::Integer(FORMAT)), Some(Field::Bytes(definition))) => {
-            let (Stored(mut object), old_calls, columns, untried): (
+            let (Stored(mut object), old_calls, columns, untried, flag): (
                 _,
                 Option<Stored<OldCalls>>,
                 Vec<_>,
                 _,
+                bool,
             ) = postcard::from_bytes(&[definition, &[0; LATER_FIELDS]].concat())
                 .map_err(|_| unreadable())?;
             match (&mut object, fields.next()) {
+                (Some(Object::Function(it)), _) => std::sync::Arc::make_mut(it).is_original = flag,
+                (Some(Object::Sequence(it)), _) => std::sync::Arc::make_mut(it).unlogged = flag,
                 (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
                     let view = std::sync::Arc::make_mut(view);
-                    Stored((view.triggers, view.options.security_barrier)) =
+                    Stored((view.triggers, view.options.security_barrier, view.written_options)) =
                         postcard::from_bytes(&[annex, &[0; LATER_FIELDS]].concat())
                             .map_err(|_| unreadable())?;
                 }

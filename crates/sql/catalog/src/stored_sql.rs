@@ -5,7 +5,8 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ColumnDefault, IndexSource, Object, ObjectId, Relation, Returns};
+use crate::client_settings::mentions;
+use crate::{Catalog, ColumnDefault, Function, IndexSource, Object, ObjectId, Relation, Returns};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -183,6 +184,22 @@ impl Object {
 }
 
 impl Catalog {
+    /// Whether SQL that uses these can have called no other code than it calls now.
+    pub fn has_always_run_alike(&self, uses: &[ObjectId]) -> bool {
+        uses.iter().filter_map(|&id| self.function(id)).all(|function| {
+            function.is_original
+                && self.has_always_run_alike(&Vec::from_iter(function.uses()))
+                && (function.body_uses.is_some() || {
+                    // Any other body finds its callees by name, whenever it runs.
+                    let body = function.body.to_lowercase();
+                    let is_called = |it: &Arc<Function>| {
+                        mentions(&body, &it.name).any(|_| it.id != function.id)
+                    };
+                    !self.functions().any(is_called)
+                })
+        })
+    }
+
     /// All that decides what SQL means if it names these objects: they themselves, their schemas,
     /// and the types of their columns, parameters and results.
     pub fn grounds_of(&self, named: impl IntoIterator<Item = ObjectId>) -> BTreeSet<ObjectId> {

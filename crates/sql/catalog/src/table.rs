@@ -197,6 +197,12 @@ impl Table {
         self.old_indexes.iter().flatten().any(|&old| old == id)
     }
 
+    /// Records that an index has this release's entries.
+    pub fn trust_index(&mut self, id: ObjectId) {
+        self.old_indexes.iter_mut().for_each(|old| old.retain(|&it| it != id));
+        self.old_calls.set(id, None);
+    }
+
     /// The operators of an exclusion constraint, given its index.
     pub fn exclusion(&self, index: ObjectId) -> Option<&[String]> {
         self.exclusions.iter().find(|it| it.index == index).map(|it| &it.operators[..])

@@ -42,6 +42,7 @@ async fn create_sequence(cache: i64) -> (Rc<dyn Engine>, Arc<Sequence>) {
         owned_by: None,
         access: Grantable::Sequence.first_access(ObjectId::FIRST_ROLE),
         comment: None,
+        unlogged: false,
     };
     session.put(sequence.clone());
     session.commit(&transaction).await.unwrap();

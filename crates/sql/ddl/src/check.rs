@@ -39,11 +39,9 @@ impl Ddl<'_> {
                 "\"{name}\" depends on each writer's DateStyle or IntervalStyle, and its dump will not restore; define it anew"
             )));
         }
-        let with_old_calls =
-            table.indexes.iter().filter(|it| catalog.doubt_about(&table, it).is_some());
-        if let Some(Index { name, .. }) = layout.doubtful_indexes().chain(with_old_calls).next() {
+        if let Some(Index { name, .. }) = layout.doubtful_indexes().next() {
             return Ok(Some(format!(
-                "index \"{name}\" is from an earlier release, and is not used until REINDEX"
+                "index \"{name}\" is from an earlier release, and is not used and takes no new unique keys until REINDEX, under the application's role and settings"
             )));
         }
         if catalog.ancestors_of(id).any(|it| catalog.key_has_old_calls(it))
@@ -54,15 +52,27 @@ impl Ddl<'_> {
         if self.have_equal_sums(&layout).await? {
             return Ok(None);
         }
+        self.compare_with_indexes(&layout).await
+    }
+
+    /// Whether an index has just the entries that it would be given now.
+    pub async fn is_index_as_computed(&mut self, table: &Table, index: &Index) -> Result<bool> {
+        let layout = self.layout_of(&Table { indexes: vec![index.clone()], ..table.clone() })?;
+        let comparing = async |ddl: &mut Self| ddl.compare_with_indexes(&layout).await;
+        Ok(self.as_owner_of_indexes(table, &[index.id], comparing).await?.is_none())
+    }
+
+    async fn compare_with_indexes(&mut self, layout: &TableLayout) -> Result<Option<String>> {
+        let table = layout.table();
         for (position, tree) in table.trees().enumerate() {
             let mut start = Key::new();
             while let Some((view, batch)) = self.next_batch(tree, &mut start).await? {
                 let fault = match position.checked_sub(1) {
-                    None => self.check_rows(&layout, &view, &batch).await?,
+                    None => self.check_rows(layout, &view, &batch).await?,
                     Some(index) if index >= table.indexes.len() => {
-                        check_lists(&table, tree, &view, &batch).await?
+                        check_lists(table, tree, &view, &batch).await?
                     }
-                    Some(index) => self.check_entries(&layout, index, &view, &batch).await?,
+                    Some(index) => self.check_entries(layout, index, &view, &batch).await?,
                 };
                 if fault.is_some() {
                     return Ok(fault);

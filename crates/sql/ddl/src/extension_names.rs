@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde_json::Value as Json;
 use tidepool_catalog::{Catalog, Object, ObjectId, Place, Relation, Viewer};
 use tidepool_query::ast::{AExprKind, SubLinkType, Token};
-use tidepool_types::{Result, SqlError, Value, quote_identifier};
+use tidepool_types::{Context, Result, SqlError, Value, quote_identifier};
 
 use crate::context::Ddl;
 use crate::follow::Setting;
@@ -18,7 +18,9 @@ use crate::text::{self, Edit, items};
 use crate::tokens::Tokens;
 
 /// The functions that print the SQL which some object keeps, given its id or that of a part of it.
-const PRINTERS: [&str; 6] = [
+pub const PRINTERS: [&str; 8] = [
+    "pg_get_expr",
+    "pg_get_functiondef",
     "pg_get_constraintdef",
     "pg_get_indexdef",
     "pg_get_triggerdef",
@@ -28,7 +30,7 @@ const PRINTERS: [&str; 6] = [
 ];
 
 impl Ddl<'_> {
-    /// The viewer and the first argument for a function of the catalog, with which it prints rightly.
+    /// The viewer and the first argument for one of the [`PRINTERS`], with which it prints rightly.
     pub fn prepare_printing(
         &self,
         name: &str,
@@ -36,25 +38,61 @@ impl Ddl<'_> {
     ) -> Result<(Viewer, Option<Value>)> {
         let mut viewer = self.environment().viewer;
         let is_expression = name == "pg_get_expr";
-        if !(is_expression || PRINTERS.contains(&name)) || self.hidden_extensions().is_empty() {
-            return Ok((viewer, None));
-        }
         let catalog = self.catalog();
         let id = arguments[usize::from(is_expression)].as_int().map_or(0, |id| id as u32);
         let written = if is_expression { arguments[0].as_str()? } else { "" };
+        if let Some(bound) = self.local_bound(ObjectId(id), written) {
+            return Ok((viewer, Some(bound.into())));
+        }
         let Some(holder) = holder_of(&catalog, ObjectId(id), written) else {
             return Ok((viewer, None));
         };
-        let spelled = self.with_extension_names(holder)?;
-        if is_expression {
-            let (old, new) = (holder.texts(), spelled.texts());
-            let within = old.iter().zip(&new).filter(|(old, _)| written.contains(old.1));
-            let found = within.max_by_key(|(old, _)| old.1.len());
-            return Ok((viewer, found.map(|(old, new)| written.replacen(old.1, new.1, 1).into())));
-        } else if spelled != *holder {
-            viewer.catalog = self.catalog().with([(spelled.id(), Some(spelled))]);
+        let mut spelled = self.as_printed(holder)?;
+        if spelled == *holder {
+            return Ok((viewer, None));
         }
+        if is_expression {
+            let short = |text: &str| viewer.shortened(text);
+            let (written, old, new) = (short(written), holder.texts(), spelled.texts());
+            let pairs = old.iter().zip(&new).map(|(old, new)| (short(old.1), new.1));
+            let within = Vec::from_iter(pairs.filter(|it| written.contains(&it.0)));
+            let Some((old, new)) = within.iter().max_by_key(|it| it.0.len()) else {
+                return Ok((viewer, None));
+            };
+            // The text is all that tells which of them is meant.
+            if within.iter().any(|other| other.0 == *old && other.1 != *new) {
+                let name = holder.name();
+                let what = format_args!(
+                    "printing {old}, which calls different overloads in two parts of {name},"
+                );
+                return Err(
+                    SqlError::unsupported(what).with_hint("Define one of them anew, with casts.")
+                );
+            }
+            let text = written.replacen(old, new, 1);
+            return Ok((viewer, Some(text.into())));
+        }
+        if let Object::Function(function) = &mut spelled {
+            std::sync::Arc::make_mut(function).definition = catalog.function_definition(function);
+        }
+        viewer.catalog = catalog.with([(spelled.id(), Some(spelled))]);
         Ok((viewer, None))
+    }
+
+    /// A partition's bound in the session's time zone, if that is what is `written`.
+    fn local_bound(&self, id: ObjectId, written: &str) -> Option<String> {
+        let catalog = self.catalog();
+        let bound = &catalog.table(id)?.partition.as_ref()?.bound;
+        let key = catalog.ancestors_of(id).next()?.partitioning.as_ref()?;
+        let local =
+            Context { time_zone: self.host.context().time_zone.clone(), ..Context::default() };
+        (bound.definition(key, &Context::default()) == written)
+            .then(|| bound.definition(key, &local))
+    }
+
+    /// With texts that mean the same to whoever reads them anew under this session's path.
+    pub fn as_printed(&self, holder: &Object) -> Result<Object> {
+        self.with_extension_names(&self.with_exact_names(holder)?)
     }
 
     /// Each by its name, with its schema's.
@@ -67,7 +105,7 @@ impl Ddl<'_> {
             .collect()
     }
 
-    pub fn with_extension_names(&self, holder: &Object) -> Result<Object> {
+    fn with_extension_names(&self, holder: &Object) -> Result<Object> {
         let (hidden, mut spelled) = (self.hidden_extensions(), holder.clone());
         if hidden.is_empty() {
             return Ok(spelled);

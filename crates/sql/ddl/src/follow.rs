@@ -115,13 +115,12 @@ pub fn widths_of(catalog: &Catalog, uses: &[ObjectId]) -> Vec<(ObjectId, u16)> {
 impl Setting<'_> {
     /// `None` if the text is at fault, and not the moment.
     pub fn meaning_of(&self, text: &str) -> Result<Option<Meaning>> {
-        match Meaning::of(text, self.holder, self.place, self.environment) {
-            Ok(meaning) => Ok(Some(meaning)),
-            Err(error) if ["0A", "22", "3F", "42", "55"].contains(&&error.state.as_str()[..2]) => {
-                Ok(None)
-            }
-            Err(error) => Err(error),
-        }
+        unless_faulty(Meaning::of(text, self.holder, self.place, self.environment))
+    }
+
+    /// The same, if it could call any of `uses`.
+    pub fn meaning_among(&self, text: &str, uses: &[ObjectId]) -> Result<Option<Meaning>> {
+        unless_faulty(Meaning::among(text, uses, self.holder, self.place, self.environment))
     }
 
     /// A text that means in `later` what this one means here.
@@ -182,6 +181,16 @@ impl Setting<'_> {
             }
         }
         Ok(text)
+    }
+}
+
+fn unless_faulty(meaning: Result<Meaning>) -> Result<Option<Meaning>> {
+    match meaning {
+        Ok(meaning) => Ok(Some(meaning)),
+        Err(error) if ["0A", "22", "3F", "42", "55"].contains(&&error.state.as_str()[..2]) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
     }
 }
 

@@ -120,6 +120,7 @@ impl Ddl<'_> {
             access: self.first_access(self.role, Grantable::Function, Some(schema)).await?,
             comment: None,
             has_only_new_calls: true,
+            is_original: true,
         })
     }
 
@@ -172,6 +173,9 @@ impl Ddl<'_> {
                 )?;
                 (function.id, function.access, function.comment) =
                     (old.id, old.access.clone(), old.comment.clone());
+                function.is_original = old.is_original
+                    && function.definition == old.definition
+                    && function.uses().eq(old.uses());
             }
             Some(_) => bail!(
                 DUPLICATE_FUNCTION,
@@ -310,6 +314,7 @@ impl Ddl<'_> {
         for option in syntax::options(&statement.actions)? {
             self.apply_function_option(&mut function, option)?;
         }
+        function.is_original &= function.strict == old.strict && function.settings == old.settings;
         function.definition = self.catalog().function_definition(&function);
         self.session.put(function);
         Ok(())

@@ -20,6 +20,7 @@ mod dependencies;
 mod domain;
 mod drop;
 mod entries;
+mod exact_names;
 mod extension;
 mod extension_names;
 mod follow;
@@ -95,10 +96,18 @@ fn consult(ddl: Ddl<'_>, function: &CatalogFunction, arguments: &[Value]) -> Res
     if function.name == "pg_get_viewdef" {
         return ddl.view_definition(&arguments[0]);
     }
-    match ddl.prepare_printing(function.name, arguments)? {
+    if !extension_names::PRINTERS.contains(&function.name) {
+        return (function.call)(&ddl.environment().viewer, arguments);
+    }
+    let printed = match ddl.prepare_printing(function.name, arguments)? {
         (viewer, Some(first)) => (function.call)(&viewer, &[&[first], &arguments[1..]].concat()),
         (viewer, None) => (function.call)(&viewer, arguments),
-    }
+    }?;
+    // A function's body may be a string, which is the user's to spell.
+    let text = printed.as_str().ok().filter(|_| function.name != "pg_get_functiondef");
+    let local =
+        text.and_then(|it| tidepool_query::with_local_moments(it, &ddl.host.context().time_zone));
+    Ok(local.map_or(printed, Value::from))
 }
 
 async fn call_function(host: &mut dyn Host, name: &str, arguments: &[Value]) -> Result<Value> {

@@ -115,7 +115,7 @@ fn check_concurrent(table: &Table, is_populated: bool, skips_data: bool) -> Resu
     } else if !table
         .indexes
         .iter()
-        .any(|it| it.unique && it.predicate.is_none() && it.plain_columns().is_some())
+        .any(|it| it.unique && it.predicate.is_none() && it.written_columns(table).is_some())
     {
         let error = sql_error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -7,7 +7,7 @@ use tidepool_catalog::{Answers, ObjectId, Table};
 use tidepool_query::{Acting, Host, Recomputer};
 use tidepool_types::{Result, SqlError};
 
-use crate::context::{Ddl, Found};
+use crate::context::Ddl;
 
 /// For a superuser's session. Does nothing if another has come first.
 pub async fn recompute_answers(host: &mut dyn Host, table: ObjectId) -> Result<()> {
@@ -20,7 +20,7 @@ pub async fn recompute_answers(host: &mut dyn Host, table: ObjectId) -> Result<(
             tidepool_query::TableLayout::new(&ddl.trusted_environment(), &ddl.table(holder)?, &[])?;
         for index in layout.doubtful_indexes().filter(|it| it.ready) {
             if ddl.table(holder)?.is_old_index(index.id) {
-                Box::pin(ddl.rebuild_indexes(Found { id: index.id, holder })).await?;
+                Box::pin(ddl.renew_index(holder, index.id)).await?;
             }
         }
     }

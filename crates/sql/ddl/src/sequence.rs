@@ -17,7 +17,14 @@ impl Ddl<'_> {
         if self.take_name(schema, name.name, statement.if_not_exists).await? {
             let sequence =
                 self.new_sequence(schema, name.name, Type::Int8, &statement.options).await?;
-            self.session.put(sequence);
+            let unlogged = syntax::required(&statement.sequence)?.relpersistence == "u";
+            if unlogged && schema == ObjectId::TEMPORARY_SCHEMA {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "only temporary relations may be created in temporary schemas"
+                );
+            }
+            self.session.put(Sequence { unlogged, ..sequence });
         }
         Ok(())
     }
@@ -57,6 +64,9 @@ impl Ddl<'_> {
         let mut sequence =
             self.new_sequence(table.schema, &name, column.data_type.clone(), options).await?;
         sequence.owned_by = Some((table.id, position));
+        let says =
+            |word| syntax::options(options).map(|all| all.iter().any(|it| it.defname == word));
+        sequence.unlogged = says("unlogged")? || table.unlogged && !says("logged")?;
         sequence.access.set_owner(table.access.owner);
         let id = sequence.id;
         self.session.put(sequence);
@@ -86,6 +96,7 @@ impl Ddl<'_> {
             owned_by: None,
             access: self.first_access(self.role, Grantable::Sequence, Some(schema)).await?,
             comment: None,
+            unlogged: false,
         };
         self.configure(&mut sequence, options, true).await?;
         Ok(sequence)
@@ -122,6 +133,23 @@ impl Ddl<'_> {
         let old = self.close_sequence(id).await?;
         let origin = sequence_position(self.transaction.engine(), &old).await?;
         Ok(Sequence { tree: self.session.new_tree()?, origin, ..old })
+    }
+
+    /// Of a sequence, or of those that a table owns.
+    pub async fn declare_sequences_unlogged(&self, id: ObjectId, unlogged: bool) -> Result<()> {
+        let catalog = self.catalog();
+        let is_meant = |it: &Sequence| it.id == id || it.owned_by.is_some_and(|it| it.0 == id);
+        for sequence in catalog.sequences().filter(|it| is_meant(it) && it.unlogged != unlogged) {
+            if sequence.schema == ObjectId::TEMPORARY_SCHEMA {
+                let name = catalog.name_of(id);
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot change logged status of table \"{name}\" because it is temporary"
+                );
+            }
+            self.session.put(Sequence { unlogged, ..self.close_sequence(sequence.id).await? });
+        }
+        Ok(())
     }
 
     async fn close_sequence(&self, id: ObjectId) -> Result<Sequence> {

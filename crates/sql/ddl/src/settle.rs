@@ -28,6 +28,8 @@ pub enum Form {
     /// An expression whose text ATTACH PARTITION compares with others, which an earlier release may have written.
     Compared,
     Statement,
+    /// Either, as it is printed and not kept.
+    Printed,
 }
 
 impl Ddl<'_> {
@@ -76,7 +78,7 @@ impl Ddl<'_> {
         let qualify = text::qualifier(&catalog, &self.path);
         let text = match form {
             Form::Expression | Form::Compared => text::edit_expression(&text, qualify)?,
-            Form::Statement => text::edit_query(&text, qualify)?,
+            Form::Statement | Form::Printed => text::edit_query(&text, qualify)?,
         };
 
         let mut uses = resolution.dependencies;
@@ -161,7 +163,7 @@ impl Ddl<'_> {
 
 /// Gives a call its schema, and writes out the casts of its arguments, so that it also resolves
 /// alike when a dump is restored. `tokens` start at its name.
-fn call_edits(
+pub fn call_edits(
     catalog: &Catalog,
     call: &ResolvedCall,
     form: Form,
@@ -174,7 +176,11 @@ fn call_edits(
         let before_name = tokens[0].start as usize..tokens[open.max(1) - 1].start as usize;
         edits.push((before_name, format!("{}.", quote_identifier(catalog.name_of(schema)))));
     }
-    for (argument, casts) in arguments(&tokens[open + 1..]).into_iter().zip(&call.casts) {
+    let given = Vec::from_iter(arguments(&tokens[open + 1..]).into_iter().zip(&call.casts));
+    let gathered = given.iter().filter(|it| it.1.is_gathered && matches!(form, Form::Printed));
+    let gathered = Vec::from_iter(gathered.flat_map(|it| it.0));
+    edits.extend(gathered.first().map(|it| insert(it.start, "VARIADIC ARRAY[".to_owned())));
+    for (argument, casts) in given {
         let names = type_names(catalog, casts, form).join("::");
         let Some((first, last)) =
             argument.first().zip(argument.last()).filter(|_| !names.is_empty())
@@ -190,11 +196,16 @@ fn call_edits(
             ]);
         }
     }
+    edits.extend(gathered.last().map(|it| insert(it.end, "]".to_owned())));
 }
 
 /// Earlier releases wrote no casts for domains.
 fn type_names(catalog: &Catalog, casts: &ArgumentCasts, form: Form) -> Vec<String> {
-    let tells_domains = !matches!(form, Form::Compared);
+    let tells_domains = match form {
+        Form::Compared => false,
+        Form::Expression | Form::Statement => !casts.may_differ,
+        Form::Printed => true,
+    };
     let to_base = casts.to_base.as_ref().filter(|_| tells_domains);
     let to_type = casts.to_type.as_ref().or(to_base).map(|it| catalog.full_type_name(it));
     let domain = casts.to_domain.filter(|_| tells_domains).and_then(|id| catalog.domain(id));

@@ -5,7 +5,7 @@
 
 use tidepool_catalog::{Answers, Catalog, Column, Doubt, Excluded, ObjectId, Table, View};
 use tidepool_query::{Environment, Host, Plan};
-use tidepool_types::{Cast, CastContext, Result, SqlError, SqlState};
+use tidepool_types::{Cast, CastContext, Result, SqlError, sql_error};
 
 use crate::bulk::lacks_reverse_tree;
 use crate::context::{Ddl, trusted};
@@ -107,16 +107,10 @@ pub async fn take_step(
         (Work::Doubts | Work::ReverseTrees | Work::Types, Some(error)) => Err(error.clone()),
         (Work::Answers, None) => Box::pin(recompute_answers(ddl.host, step.table)).await,
         (Work::Answers, Some(error)) => give_up_answers(ddl.host, step.table, error).await,
-        (Work::Index(index), None) => {
-            let table = Table::clone(&*ddl.table(step.table)?);
-            Box::pin(ddl.build_again(table, &[index])).await
-        }
-        (Work::Index(index), Some(error)) => {
-            let collides =
-                [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION].contains(&error.state);
+        (Work::Index(index), None) => Box::pin(ddl.renew_index(step.table, index)).await,
+        (Work::Index(index), Some(_)) => {
             let mut table = Table::clone(&*ddl.table(step.table)?);
-            let doubt = if collides { Doubt::Colliding } else { Doubt::Unverified };
-            table.old_calls.set(index, Some(doubt));
+            table.old_calls.set(index, Some(Doubt::Unverified));
             ddl.session.put(table);
             Ok(())
         }
@@ -124,6 +118,27 @@ pub async fn take_step(
 }
 
 impl Ddl<'_> {
+    /// Lifts the doubt about an index. A rebuild under other settings than its writers' could spoil a sound one, so
+    /// where those may matter it is only kept if it is as it would be rebuilt. Otherwise the operator must choose them.
+    pub(crate) async fn renew_index(&mut self, holder: ObjectId, id: ObjectId) -> Result<()> {
+        let (catalog, old) = (self.catalog(), self.table(holder)?);
+        let (index, mut table) = (old.index(id).expect("its table is closed"), Table::clone(&old));
+        if !catalog.may_follow_settings(&old, index, &self.path) {
+            return self.build_again(table, &[id]).await;
+        }
+        if catalog.may_have_old_types(index) || !self.is_index_as_computed(&old, index).await? {
+            let name = &index.name;
+            let error = sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "index \"{name}\" needs REINDEX under the application's role and settings"
+            );
+            return Err(error.with_constraint(name));
+        }
+        table.trust_index(id);
+        self.session.put(table);
+        Ok(())
+    }
+
     /// Closes the tables of a step, and says whether it is still due.
     async fn claim(&self, step: UpgradeStep) -> Result<bool> {
         let is_due = |catalog: &Catalog| {

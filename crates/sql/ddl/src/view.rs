@@ -1,7 +1,7 @@
 //! CREATE VIEW.
 
 use tidepool_catalog::Place;
-use tidepool_catalog::{Column, Grantable, Object, ObjectId, Relation, View, ViewOptions};
+use tidepool_catalog::{Column, Grantable, Object, ObjectId, Relation, View};
 use tidepool_query::meaning::Referent;
 use tidepool_query::{Confinement, Environment, NodeEnum, Plan, ast};
 use tidepool_types::Value;
@@ -16,8 +16,19 @@ use crate::text::{self};
 use crate::tokens::Tokens;
 
 /// Applies the options of CREATE VIEW or ALTER VIEW. Those that are reset are off.
-pub fn set_options(options: &mut ViewOptions, written: &[ast::Node], resets: bool) -> Result<()> {
-    for option in each!(written, DefElem) {
+pub fn set_options(view: &mut View, written: &[ast::Node], resets: bool) -> Result<()> {
+    view.written_options = view.listed_options();
+    let View { options, written_options, .. } = view;
+    for (at, option) in each!(written, DefElem).enumerate() {
+        let name = &option.defname;
+        written_options.retain(|kept| kept.split('=').next() != Some(name));
+        if !resets {
+            if each!(written, DefElem).take(at).any(|it| it.defname == *name) {
+                bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once");
+            }
+            let value = option_text(option).unwrap_or_else(|_| "true".to_owned());
+            written_options.push(format!("{name}={value}"));
+        }
         match option.defname.as_str() {
             "check_option" if resets => options.check = None,
             "check_option" => {
@@ -41,16 +52,23 @@ pub fn set_options(options: &mut ViewOptions, written: &[ast::Node], resets: boo
 
 impl Ddl<'_> {
     pub async fn create_view(&mut self, statement: &ast::ViewStmt) -> Result<()> {
-        let mut options = ViewOptions::default();
-        set_options(&mut options, &statement.options, false)?;
-        match statement.with_check_option() {
-            ast::ViewCheckOption::LocalCheckOption => options.check = Some(false),
-            ast::ViewCheckOption::CascadedCheckOption => options.check = Some(true),
-            _ => {}
-        }
         let too_many = "CREATE VIEW specifies more column names than columns";
-        let (new, plan) =
+        let (mut new, plan) =
             self.describe_view(&statement.query, &statement.aliases, too_many).await?;
+        set_options(&mut new, &statement.options, false)?;
+        if let Some(level) = match statement.with_check_option() {
+            ast::ViewCheckOption::LocalCheckOption => Some("local"),
+            ast::ViewCheckOption::CascadedCheckOption => Some("cascaded"),
+            _ => None,
+        } {
+            if new.options.check.replace(level == "cascaded").is_some() {
+                bail!(
+                    INVALID_PARAMETER_VALUE,
+                    "parameter \"check_option\" specified more than once"
+                );
+            }
+            new.written_options.push(format!("check_option={level}"));
+        }
         let (mut name, catalog) = (Name::of(&statement.view)?, self.catalog());
         let is_temporary = |&id: &ObjectId| catalog.object(id).is_some_and(Object::is_temporary);
         if name.schema != Some("pg_temp") && new.depends_on.iter().any(is_temporary) {
@@ -75,12 +93,13 @@ impl Ddl<'_> {
                         old.name
                     );
                 }
-                let View { query, depends_on, widths, columns, .. } = new;
+                let View { query, depends_on, widths, columns, options, written_options, .. } = new;
                 View {
                     query,
                     depends_on,
                     widths,
                     options,
+                    written_options,
                     columns: extended(&old.columns, columns)?,
                     ..View::clone(&old)
                 }
@@ -94,7 +113,7 @@ impl Ddl<'_> {
                     self.session.new_id().await?,
                     self.first_access(self.role, Grantable::Table, Some(schema)).await?,
                 );
-                View { id, schema, name: name.name.to_owned(), options, access, ..new }
+                View { id, schema, name: name.name.to_owned(), access, ..new }
             }
         };
         self.put_view(view)
@@ -150,7 +169,7 @@ impl Ddl<'_> {
         let stored = self.settle(&query, crate::settle::Form::Statement, resolve).await?;
         let (query, depends_on) = (stored.text, stored.uses);
         let widths = widths_of(&self.catalog(), &depends_on);
-        let (id, schema, name, options, comment, triggers) = Default::default();
+        let (id, schema, name, options, comment, triggers, written_options) = Default::default();
         let access = Grantable::Table.first_access(ObjectId::FIRST_ROLE);
         let view = View {
             id,
@@ -164,6 +183,7 @@ impl Ddl<'_> {
             access,
             comment,
             triggers,
+            written_options,
         };
         let (holder, environment) = (&view.clone().into(), &self.trusted_environment());
         let query =
@@ -183,7 +203,7 @@ impl Ddl<'_> {
         };
         // An older release let tables grow under a view without respelling it.
         let holder = &followed(stored, environment, stored, environment)?;
-        let holder = &self.with_extension_names(holder)?;
+        let holder = &self.as_printed(holder)?;
         let query = &required(&holder.query())?.query;
         let names = Vec::from_iter(holder.columns().iter().map(|column| column.name.as_str()));
         let query =

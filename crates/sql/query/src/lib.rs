@@ -22,6 +22,7 @@ mod expr;
 mod expression;
 mod host;
 mod later_keyword;
+mod moments;
 mod node;
 mod parse;
 mod partitions;
@@ -50,6 +51,7 @@ pub use host::{
     IndexProgress, Pending, Precedence, SetRows, SuspendedCall, TriggerCall, Variables, as_code_of,
     transition_variable,
 };
+pub use moments::with_local_moments;
 pub use parse::{
     Statement, bounded_tokens, check_stack_depth, parse, parse_as, parse_expression,
     parse_type_name, scan_tokens, with_deep_stack,

@@ -195,6 +195,50 @@ fn a_dump_keeps_the_calls_that_a_domain_decides() {
 }
 
 #[test]
+fn a_dump_keeps_calls_from_later_overloads_wherever_they_stand() {
+    let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
+    let faults = round_trip(&cluster, &postgres, "later", |author| {
+        rows(
+            author,
+            "CREATE DOMAIN code AS varchar(3); CREATE DOMAIN eur AS numeric; CREATE DOMAIN cents AS int;
+            CREATE FUNCTION kind(code) RETURNS text IMMUTABLE RETURN left('first' || $1, 5);
+            CREATE FUNCTION size(numeric) RETURNS text IMMUTABLE RETURN 'first';
+            CREATE FUNCTION many(VARIADIC int[]) RETURNS text IMMUTABLE RETURN 'first';
+            CREATE FUNCTION higher(numeric, eur) RETURNS numeric RETURN greatest($1, $2);
+            CREATE AGGREGATE highest(eur) (sfunc = higher, stype = numeric);
+            CREATE DOMAIN checked AS varchar CHECK (kind(VALUE) = 'first');
+            CREATE TABLE t (c varchar CHECK (kind(c) = 'first'), e cents, d checked,
+                of_literal text GENERATED ALWAYS AS (kind('EUR')) STORED,
+                of_column text GENERATED ALWAYS AS (size(e) || many(1, 2)) STORED, given text DEFAULT kind('USD'));
+            CREATE UNIQUE INDEX ON t (nullif(kind(c), 'later'), e) WHERE size(e) = 'first';
+            CREATE TABLE split (c varchar) PARTITION BY LIST (kind(c));
+            CREATE TABLE firsts PARTITION OF split FOR VALUES IN ('first');
+            CREATE POLICY p ON t USING (size(e) = 'first');
+            CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END';
+            CREATE TRIGGER refuse BEFORE INSERT ON t FOR EACH ROW WHEN (size(new.e) <> 'first') EXECUTE FUNCTION refuse();
+            CREATE FUNCTION caller(v varchar) RETURNS text RETURN kind(v);
+            INSERT INTO t VALUES ('EUR', 1, 'EUR'); INSERT INTO split VALUES ('EUR');
+            CREATE VIEW v AS SELECT kind('EUR'), kind(left(kind(c), 1)::varchar) AS nested, many(1, 2), caller(c) FROM t;
+            CREATE VIEW summed AS SELECT highest(n) FROM (VALUES (1.0), (2.0)) given (n);
+            CREATE FUNCTION kind(text) RETURNS text IMMUTABLE RETURN 'later';
+            CREATE FUNCTION size(cents) RETURNS text IMMUTABLE RETURN 'later';
+            CREATE FUNCTION many(int, int) RETURNS text IMMUTABLE RETURN 'later';
+            CREATE FUNCTION zero(float8, float8) RETURNS float8 RETURN 0;
+            CREATE AGGREGATE highest(float8) (sfunc = zero, stype = float8)",
+        );
+        assert_eq!(sqlstate(author, "INSERT INTO t VALUES ('EURO')"), "22001");
+    });
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+    let copy = &mut cluster.config(0).dbname("later_copy").connect(NoTls).unwrap();
+    for client in [copy, &mut postgres.connect("later")] {
+        assert_eq!(sqlstate(client, "INSERT INTO own.t VALUES ('EUR', 1)"), "23505");
+        let insert =
+            "INSERT INTO own.t VALUES ('EUR', 2, 'EUR') RETURNING of_literal, of_column, given";
+        assert_eq!(rows(client, insert), ["first|firstfirst|first"]);
+    }
+}
+
+#[test]
 fn a_dump_keeps_the_order_of_definitions_the_names_of_columns_and_the_operators_of_extensions() {
     let (cluster, postgres) = (start("--nodes 1"), Postgres::start());
     let faults = round_trip(&cluster, &postgres, "bank", |author| {

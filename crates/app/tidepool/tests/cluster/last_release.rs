@@ -488,9 +488,9 @@ fn its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept() {
     let connect = |database| cluster.config(0).dbname(database).connect(NoTls).unwrap();
     let client = &mut connect("paths");
     rows(client, "SET search_path = core");
-    for (table, is_rebuilt) in [("by_role", "t"), ("by_client", "f")] {
-        rows(client, &format!("INSERT INTO {table} VALUES (300)"));
-        assert_eq!(sqlstate(client, &format!("INSERT INTO {table} VALUES (100)")), "23505");
+    rows(client, "INSERT INTO by_role VALUES (300)");
+    for (table, is_rebuilt, refusal) in [("by_role", "t", "23505"), ("by_client", "f", "55000")] {
+        assert_eq!(sqlstate(client, &format!("INSERT INTO {table} VALUES (100)")), refusal);
         let check = format!("SELECT tidepool_check_table('{table}') IS NULL");
         assert_eq!(rows(client, &check), [is_rebuilt]);
     }
@@ -501,6 +501,8 @@ fn its_indexes_on_calls_that_have_changed_are_rebuilt_and_its_rows_are_kept() {
     replace(client, "fee");
     assert!(rows(client, "SELECT tidepool_check_table('by_client')")[0].contains("until REINDEX"));
     rows(client, "ALTER FUNCTION fee SET search_path = core; REINDEX TABLE by_client");
+    rows(client, "INSERT INTO by_client VALUES (300)");
+    assert_eq!(sqlstate(client, "INSERT INTO by_client VALUES (100)"), "23505");
 
     // A prepared transaction holds the table, so the next login rebuilds its index.
     let client = &mut connect("held");
@@ -684,10 +686,73 @@ fn its_sound_indexes_are_not_rebuilt_without_their_clients_settings() {
     let client = &mut cluster.connect(0);
     rows(client, "SET timezone = 'America/New_York'; SET app.tenant = '1'");
     for table in ["plain", "zoned", "salted", "guarded"] {
-        assert_eq!(sqlstate(client, &format!("INSERT INTO {table} TABLE {table}")), "23505");
+        let again = format!("INSERT INTO {table} TABLE {table}");
+        assert_eq!(sqlstate(client, &again), if table == "plain" { "23505" } else { "55000" });
         let faults = format!("SELECT count(tidepool_check_table('{table}'))");
         assert_eq!(rows(client, &faults), [if table == "plain" { "0" } else { "1" }], "{table}");
         rows(client, &format!("REINDEX TABLE {table}"));
         assert_eq!(rows(client, &faults), ["0"], "{table}");
+        assert_eq!(sqlstate(client, &again), "23505");
     }
+}
+
+fn restored(fixture: &str) -> Cluster {
+    crate::backups::restore(&Written::named(fixture).0.path().join("archive"), &[])
+}
+
+#[test]
+fn its_unique_indexes_that_follow_settings_take_no_keys_until_the_operator_has_chosen_those() {
+    let cluster = restored("old-texts");
+    let client = &mut cluster.connect(0);
+    rows(client, "SET datestyle = German; SET search_path = app, public");
+    for (table, after_reindex) in [("styled", "23505"), ("shadowed", "23505"), ("quoted", "55000")]
+    {
+        let again = format!("INSERT INTO {table} TABLE {table}");
+        assert_eq!(sqlstate(client, &again), "55000", "{table}");
+        rows(client, &format!("UPDATE {table} SET e = 2"));
+        if table != "quoted" {
+            rows(client, &format!("REINDEX TABLE {table}"));
+        }
+        assert_eq!(sqlstate(client, &again), after_reindex, "{table}");
+    }
+    rows(client, "DROP INDEX quoted_quote_literal_idx; INSERT INTO quoted TABLE quoted");
+}
+
+#[test]
+fn its_definitions_are_printed_as_what_they_mean() {
+    let cluster = restored("old-texts");
+    let client = &mut cluster.connect(0);
+    for (view, answer) in [("called", "1|1"), ("joined", "t")] {
+        let text = rows(client, &format!("SELECT pg_get_viewdef('{view}')")).concat();
+        assert_eq!([rows(client, &format!("TABLE {view}")), rows(client, &text)], [[answer]; 2]);
+    }
+    let definition = rows(client, "SELECT pg_get_functiondef('crossed'::regproc)").concat();
+    rows(client, &definition);
+    assert_eq!(rows(client, "SELECT crossed()"), ["u"]);
+}
+
+#[test]
+fn its_unique_indexes_come_to_compare_as_their_operator_classes_do() {
+    let cluster = restored("old-classes");
+    let client = &mut cluster.connect(0);
+    assert_eq!(sqlstate(client, "INSERT INTO padded VALUES ('a ')"), "23505");
+    assert_eq!(sqlstate(client, "INSERT INTO split VALUES (1, 'a ')"), "23505");
+    rows(client, "INSERT INTO cased VALUES ('A')");
+    assert_eq!(rows(client, "SELECT count(*) FROM cased WHERE k = 'a'"), ["2"]);
+
+    assert_eq!(sqlstate(client, "INSERT INTO twins VALUES ('b')"), "55000");
+    rows(client, "DELETE FROM twins WHERE k = 'a '");
+    rows(client, "REINDEX TABLE CONCURRENTLY twins");
+    assert_eq!(sqlstate(client, "INSERT INTO twins VALUES ('a ')"), "23505");
+
+    assert_eq!(sqlstate(client, "INSERT INTO parents VALUES ('b')"), "55000");
+    assert_eq!(sqlstate(client, "REINDEX TABLE parents"), "0A000");
+    rows(
+        client,
+        "DROP INDEX parents_k_idx CASCADE; ALTER TABLE parents ADD UNIQUE (k);
+         ALTER TABLE children ADD FOREIGN KEY (k) REFERENCES parents (k); INSERT INTO parents VALUES ('b')",
+    );
+    let options = "ALTER VIEW guarded RESET (security_invoker); SELECT reloptions FROM pg_class WHERE relname = 'guarded'";
+    assert_eq!(rows(client, options), ["{security_barrier=true,check_option=cascaded}"]);
+    succeed(&mut cluster.tidepool(&["check"]));
 }

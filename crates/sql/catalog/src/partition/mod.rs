@@ -101,12 +101,12 @@ impl Partitioning {
 }
 
 impl PartitionBound {
-    /// As `pg_get_expr` gives it, except that times are in UTC.
-    pub fn definition(&self, of: &Partitioning) -> String {
+    /// As `pg_get_expr` gives it.
+    pub fn definition(&self, of: &Partitioning, context: &Context) -> String {
         let edges = |edges: &[RangeEdge]| {
             let texts = edges.iter().zip(&of.key).map(|(edge, part)| match edge {
                 RangeEdge::Min => "MINVALUE".to_owned(),
-                RangeEdge::Value(value) => literal(value, &part.data_type),
+                RangeEdge::Value(value) => literal(value, &part.data_type, context),
                 RangeEdge::Max => "MAXVALUE".to_owned(),
             });
             texts.collect::<Vec<_>>().join(", ")
@@ -114,7 +114,8 @@ impl PartitionBound {
         match self {
             PartitionBound::Default => "DEFAULT".to_owned(),
             PartitionBound::List(values) => {
-                let texts = values.iter().map(|value| literal(value, &of.key[0].data_type));
+                let texts =
+                    values.iter().map(|value| literal(value, &of.key[0].data_type, context));
                 format!("FOR VALUES IN ({})", texts.collect::<Vec<_>>().join(", "))
             }
             PartitionBound::Range { from, to } => {
@@ -131,9 +132,9 @@ fn decode(stored: &Row, of: &Type) -> Value {
     stored.fields().next().and_then(|field| Value::from_field(field, of).ok()).unwrap_or_default()
 }
 
-fn literal(stored: &Row, of: &Type) -> String {
+fn literal(stored: &Row, of: &Type, context: &Context) -> String {
     let value = decode(stored, of);
-    let text = value.to_text(&Context::default());
+    let text = value.to_text(context);
     match (&value, of) {
         (Value::Null, _) => "NULL".to_owned(),
         (Value::Bool(truth), _) => truth.to_string(),

@@ -18,7 +18,7 @@ pub(super) fn describe_table(catalog: &Catalog, table: &Table, rows: &mut Rows) 
     }
     let key = catalog.ancestors_of(table.id).next().and_then(|parent| parent.partitioning.as_ref());
     if let Some((partition, key)) = table.partition.as_ref().zip(key) {
-        fill!(rows, relispartition: true, relpartbound: partition.bound.definition(key));
+        fill!(rows, relispartition: true, relpartbound: partition.bound.definition(key, &Default::default()));
     }
 }
 

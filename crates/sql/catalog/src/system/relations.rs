@@ -122,19 +122,7 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     for view in catalog.views() {
         add(rows, view.id, view.schema, &view.name, view.access.owner, "v", view.columns.len());
         fill!(rows, relhastriggers: !view.triggers.is_empty());
-        let check = view
-            .options
-            .check
-            .map(|cascades| if cascades { "check_option=cascaded" } else { "check_option=local" });
-        let options: Vec<_> = view
-            .options
-            .security_invoker
-            .then_some("security_invoker=true")
-            .into_iter()
-            .chain(view.options.security_barrier.then_some("security_barrier=true"))
-            .chain(check)
-            .collect();
-        fill!(rows, reloptions: (!options.is_empty()).then(|| array(options)));
+        fill!(rows, reloptions: options_of(&view.listed_options()));
         fill!(rows, relhasrules: true);
     }
     for it in catalog.composites() {
@@ -142,6 +130,9 @@ fn classes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
     for sequence in catalog.sequences() {
         add(rows, sequence.id, sequence.schema, &sequence.name, sequence.access.owner, "S", 3);
+        if sequence.unlogged {
+            fill!(rows, relpersistence: "u");
+        }
     }
     for table in catalog.virtual_tables().iter() {
         let kind = if table.is_view() { "v" } else { "r" };
@@ -163,7 +154,7 @@ fn options_of(options: &[String]) -> Option<Value> {
 
 /// The oid of the collation that a part has, by its own word or its column's.
 fn part_collation(table: &Table, part: &IndexPart) -> u32 {
-    let named = part.collation.or_else(|| table.column(part.column()?).collation);
+    let named = part.collation.or_else(|| table.column(part.written_column(table)?).collation);
     named.map_or(collation_of(&part.data_type), |collation| collation.0)
 }
 
@@ -268,11 +259,13 @@ fn indexes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         let Index { parts, included, .. } = &index;
         let keys = parts
             .iter()
-            .map(|part| part.column().map_or(0, number))
+            .map(|part| part.written_column(table).map_or(0, number))
             .chain(included.iter().copied().map(number));
         let expressions = (0..parts.len()).filter_map(|at| match &parts[at].source {
-            IndexSource::Expression(text) => Some(&**text),
-            IndexSource::Column(_) => None,
+            IndexSource::Expression(text) if parts[at].written_column(table).is_none() => {
+                Some(&**text)
+            }
+            _ => None,
         });
         let expressions =
             Some(expressions.collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty());

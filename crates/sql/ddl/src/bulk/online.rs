@@ -59,7 +59,9 @@ impl Ddl<'_> {
         for index in table.indexes.iter().filter(is_wanted).filter(|_| table.partitioning.is_none())
         {
             // Their writers lock keys in the index's own tree, which must be the same for all.
-            if table.exclusion(index.id).is_some() || index.deferrable.is_some() {
+            let has_shared_locks =
+                table.exclusion(index.id).is_some() || index.deferrable.is_some();
+            if has_shared_locks || index.ignores_a_class() {
                 self.session.outwait_long_users(&self.transaction, table.id).await?;
                 let found = Found { id: index.id, holder: table.id };
                 self.step(async |ddl| {
@@ -100,8 +102,7 @@ impl Ddl<'_> {
             std::mem::swap(&mut new.reverse_tree, &mut old.reverse_tree);
             std::mem::swap(&mut new.upkeep, &mut old.upkeep);
             (old.ready, table.rebuilds) = (true, table.rebuilds + 1);
-            table.old_indexes.iter_mut().for_each(|all| all.retain(|&it| it != original));
-            table.old_calls.set(original, None);
+            table.trust_index(original);
             Ok(())
         })
         .await?;

@@ -43,6 +43,11 @@ impl Ddl<'_> {
             let part = self
                 .index_part(&table, tidepool_catalog::IndexMethod::Btree, &element, &mut reads)
                 .await?;
+            if let Some(of_class) = part.type_of_class() {
+                let what = "a partition key with an operator class of another type";
+                let hint = format!("Partition by its cast to {of_class}.");
+                return Err(tidepool_types::SqlError::unsupported(what).with_hint(hint));
+            }
             let of_columns = reads[known..].iter().filter_map(|&at| table.column(at).collation);
             let mut collations =
                 of_columns.chain(part.collation).chain([self.catalog().default_collation()]);

@@ -130,11 +130,7 @@ impl Ddl<'_> {
                 if let Some(view) = self.catalog().view(id) =>
             {
                 let mut view = tidepool_catalog::View::clone(view);
-                crate::view::set_options(
-                    &mut view.options,
-                    &list.items,
-                    action == AtResetRelOptions,
-                )?;
+                crate::view::set_options(&mut view, &list.items, action == AtResetRelOptions)?;
                 self.put_view(view)
             }
             (action @ (AtSetRelOptions | AtResetRelOptions), Some(NodeEnum::List(list))) => {
@@ -147,7 +143,7 @@ impl Ddl<'_> {
             }
             (AtSetTableSpace, _) => refuse(name != "pg_default", "a tablespace"),
             (AtClusterOn | AtDropCluster | AtSetLogged | AtSetUnLogged | AtReplicaIdentity, _) => {
-                self.annotate(found, command)
+                self.annotate(found, command).await
             }
             (AtDropOids, _) => Ok(()),
             (

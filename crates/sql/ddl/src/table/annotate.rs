@@ -11,8 +11,17 @@ use crate::context::{Ddl, Found};
 use crate::syntax::inner;
 
 impl Ddl<'_> {
-    pub(super) fn annotate(&mut self, found: Found, command: &ast::AlterTableCmd) -> Result<()> {
-        // A sequence may be declared unlogged too.
+    pub(super) async fn annotate(
+        &mut self,
+        found: Found,
+        command: &ast::AlterTableCmd,
+    ) -> Result<()> {
+        if let action @ (AtSetLogged | AtSetUnLogged) = command.subtype()
+            && let unlogged = action == AtSetUnLogged
+            && self.catalog().table(found.holder).is_none_or(|it| it.unlogged != unlogged)
+        {
+            self.declare_sequences_unlogged(found.holder, unlogged).await?;
+        }
         let Some(old) = self.catalog().table(found.holder).cloned() else { return Ok(()) };
         let mut table = Table::clone(&old);
         let annotations = &mut table.annotations;
@@ -90,7 +99,7 @@ fn identity_by_index(table: &Table, id: ObjectId) -> Result<ReplicaIdentity> {
             bail!(WRONG_OBJECT_TYPE, "cannot use non-unique index \"{name}\" as replica identity");
         }
         let is_plain = index.unique && index.predicate.is_none();
-        let Some(columns) = index.plain_columns().filter(|_| is_plain) else {
+        let Some(columns) = index.written_columns(table).filter(|_| is_plain) else {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use index \"{name}\" as replica identity");
         };
         if let Some(column) = columns.iter().map(|&at| table.column(at)).find(|it| !it.not_null) {

@@ -546,6 +546,7 @@ impl Ddl<'_> {
             if let Some(predicate) = &index.predicate {
                 self.compile(table, predicate, Purpose::Index, Some(&Type::Bool))?;
             }
+            let is_inverted = index.is_inverted();
             for part in &mut index.parts {
                 part.data_type = match &part.source {
                     IndexSource::Column(column) => table.column(*column).data_type.clone(),
@@ -554,6 +555,15 @@ impl Ddl<'_> {
                     }
                 };
                 super::index::check_key_type(&part.data_type)?;
+                if let Some(class) = part.operator_class.as_ref().filter(|_| !is_inverted) {
+                    tidepool_catalog::type_compared_by(class, &part.data_type)?;
+                }
+            }
+            if index.ignores_a_class() {
+                if self.catalog().references_to(table.id).any(|it| it.1.parent_index == index.id) {
+                    return Err(super::index::no_key_for_references(index));
+                }
+                index.parts.iter_mut().for_each(|part| part.adopt_type_of_class(table));
             }
         }
         table.indexes = indexes;

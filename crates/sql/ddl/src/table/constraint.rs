@@ -523,13 +523,23 @@ fn referenced_key(parent: &Table, columns: Vec<u16>) -> Result<(ObjectId, Vec<u1
         .indexes
         .iter()
         .filter(|index| index.unique && index.ready && index.predicate.is_none());
-    let mut keys =
-        primary.chain(unique.filter_map(|index| Some((index.id, index.plain_columns()?))));
+    let mut keys = primary.chain(
+        unique
+            .clone()
+            .filter(|it| !it.ignores_a_class())
+            .filter_map(|index| Some((index.id, index.plain_columns()?))),
+    );
     let is_over_columns = |key: &[u16]| {
         key.len() == columns.len() && key.iter().all(|column| columns.contains(column))
     };
     match keys.find(|(_, key)| is_over_columns(key)) {
         Some((id, _)) => Ok((id, columns)),
+        None if let Some(index) = unique
+            .clone()
+            .find(|it| it.written_columns(parent).is_some_and(|key| is_over_columns(&key))) =>
+        {
+            Err(super::index::no_key_for_references(index))
+        }
         None if parent
             .indexes
             .iter()

@@ -38,8 +38,10 @@ impl Ddl<'_> {
             let (symbol, of) =
                 (strings(&operator.items).pop().unwrap_or_default(), &part.data_type);
             Function::operator(symbol, Some(of), of)?;
-            if !(symbol == "="
-                || method == IndexMethod::Gist && ["<>", "&&", "-|-"].contains(&symbol))
+            // The operator is the part's own type's, and so not in another type's class.
+            if part.type_of_class().is_some()
+                || !(symbol == "="
+                    || method == IndexMethod::Gist && ["<>", "&&", "-|-"].contains(&symbol))
             {
                 bail!(
                     WRONG_OBJECT_TYPE,

@@ -3,10 +3,10 @@
 use tidepool_base::TreeId;
 use tidepool_catalog::{
     Answers, Excluded, Index, IndexMethod, IndexPart, IndexSource, ObjectId, Table, Upkeep,
-    value_list,
+    type_compared_by, value_list,
 };
 use tidepool_query::{Execution, NodeEnum, Plan, Purpose, ast};
-use tidepool_types::{Result, Type, bail, quote_identifier, sql_error};
+use tidepool_types::{Result, SqlError, Type, bail, quote_identifier, sql_error};
 
 use super::duplicate_constraint;
 use crate::context::{ANY_RELATION, Ddl, Found};
@@ -54,9 +54,8 @@ impl Ddl<'_> {
         let written = &statement.access_method;
         let method =
             IndexMethod::named(written).filter(|it| *it == IndexMethod::Btree || !statement.unique);
-        let method = method.ok_or_else(|| {
-            tidepool_types::SqlError::unsupported(format_args!("index method \"{written}\""))
-        })?;
+        let method = method
+            .ok_or_else(|| SqlError::unsupported(format_args!("index method \"{written}\"")))?;
         refuse(!["", "pg_default"].contains(&statement.table_space.as_str()), "a tablespace")?;
         let options = syntax::storage_parameters(&statement.options)?;
         let found = self.close_relation(&statement.relation).await?;
@@ -86,7 +85,10 @@ impl Ddl<'_> {
         (index.name, index.unique, index.nulls_distinct) =
             (name.clone(), statement.unique, !statement.nulls_not_distinct);
         for element in each!(statement.index_params, IndexElem) {
-            let part = self.index_part(&table, method, element, &mut index.reads).await?;
+            let mut part = self.index_part(&table, method, element, &mut index.reads).await?;
+            if index.unique {
+                part.adopt_type_of_class(&table);
+            }
             index.parts.push(part);
         }
         for element in each!(statement.index_including_params, IndexElem) {
@@ -117,16 +119,6 @@ impl Ddl<'_> {
     ) -> Result<IndexPart> {
         refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
         let class = strings(&element.opclass).pop();
-        if let Some(class) =
-            class.filter(|_| !matches!(method, IndexMethod::Gin | IndexMethod::Gist))
-        {
-            // An index sorts text by its bytes, so the pattern classes order as the default ones do.
-            let base = class.trim_end_matches("_ops").trim_end_matches("_pattern");
-            refuse(
-                !matches!(Type::from_name(base), Ok(Some(_))),
-                format_args!("operator class \"{class}\""),
-            )?;
-        }
         let (source, data_type) = match inner(&element.expr) {
             Some(node) if !matches!(node, NodeEnum::ColumnRef(column) if strings(&column.fields).len() == 1) =>
             {
@@ -152,12 +144,16 @@ impl Ddl<'_> {
                 (IndexSource::Column(position), table.column(position).data_type.clone())
             }
         };
-        match method {
-            IndexMethod::Gin | IndexMethod::Gist => {
-                self.check_class(method, element, &data_type).await?
+        let is_of_another_type = match (method, class) {
+            (IndexMethod::Gin | IndexMethod::Gist, _) => {
+                self.check_class(method, element, &data_type).await.map(|()| false)?
             }
-            _ => check_key_type(&data_type)?,
-        }
+            (_, Some(class)) => {
+                let of_class = type_compared_by(class, &data_type)?;
+                check_key_type(&data_type).map(|()| of_class.is_some())?
+            }
+            (_, None) => check_key_type(&data_type).map(|()| false)?,
+        };
         let descending = element.ordering() == ast::SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             ast::SortByNulls::SortbyNullsFirst => true,
@@ -175,7 +171,10 @@ impl Ddl<'_> {
             .filter(|named| *named != inherited);
         let operator_class = class
             .filter(|it| {
-                it.ends_with("_pattern_ops") || it.ends_with("_trgm_ops") || *it == "jsonb_path_ops"
+                is_of_another_type
+                    || it.ends_with("_pattern_ops")
+                    || it.ends_with("_trgm_ops")
+                    || *it == "jsonb_path_ops"
             })
             .map(str::to_owned);
         Ok(IndexPart { source, data_type, descending, nulls_first, collation, operator_class })
@@ -374,14 +373,13 @@ impl Ddl<'_> {
         }
         let (old, catalog) = (table.clone(), self.catalog());
         self.retype_indexes(&mut table, |index| {
-            built.contains(&index.id) && index.texts().any(|it| catalog.may_have_widened(&it.uses))
+            built.contains(&index.id) && catalog.may_have_old_types(index)
         })?;
         for index in table.indexes.iter_mut().filter(|index| built.contains(&index.id)) {
             self.give_trees(&old, index)?;
             (index.ready, index.upkeep) = (true, Upkeep::Full);
         }
-        table.old_indexes.iter_mut().for_each(|old| old.retain(|id| !built.contains(id)));
-        built.iter().for_each(|&id| table.old_calls.set(id, None));
+        built.iter().for_each(|&id| table.trust_index(id));
         self.fill_indexes(table, built).await
     }
 }
@@ -412,6 +410,15 @@ pub(super) fn index_over(table: &Table, columns: &[u16]) -> Result<Index> {
         reverse_tree: None,
         upkeep: Upkeep::Full,
     })
+}
+
+/// A parent would be found by one equality, and its children by another.
+pub(super) fn no_key_for_references(index: &Index) -> SqlError {
+    let name = &index.name;
+    SqlError::unsupported(format_args!(
+        "a foreign key to index \"{name}\", whose operator class is of another type,"
+    ))
+    .with_hint("Make the foreign key refer to a unique index that names no operator class.")
 }
 
 pub fn check_key_type(data_type: &Type) -> Result<()> {

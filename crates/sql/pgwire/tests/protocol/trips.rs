@@ -9,6 +9,9 @@ const SCHEMA: &str = "
     CREATE TABLE log (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, at timestamptz);
     INSERT INTO t VALUES (1, 1, 0);
     CREATE FUNCTION fee(n int) RETURNS int LANGUAGE sql AS 'SELECT n / 100';
+    CREATE FUNCTION is_code(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1) = 3; END';
+    CREATE TABLE coded (id int PRIMARY KEY, code text CHECK (is_code(code)), n int);
+    INSERT INTO coded VALUES (1, 'EUR', 0);
     CREATE FUNCTION stamped(entry int) RETURNS void LANGUAGE plpgsql AS 'DECLARE at timestamptz; BEGIN
       UPDATE t SET n = n + 1 WHERE id = 1; at := clock_timestamp(); INSERT INTO log VALUES (entry, entry, entry, at);
     END'";
@@ -55,6 +58,11 @@ fn an_upsert_by_a_unique_index_only_adds_a_look_at_it() {
 #[test]
 fn an_increment_may_call_a_simple_function() {
     assert_eq!(requests(&["UPDATE t SET n = n + fee(#) WHERE id = 1"]), 1);
+}
+
+#[test]
+fn an_increment_need_not_run_a_checks_function_that_has_never_changed() {
+    assert_eq!(requests(&["UPDATE coded SET n = n + # WHERE id = 1"]), 1);
 }
 
 #[test]

@@ -793,15 +793,14 @@ impl<'a> Binder<'a> {
         position: usize,
         (from, had): (&Type, Option<catalog::ObjectId>),
         to: &Type,
+        is_spread: bool,
     ) -> ArgumentCasts {
         let is_pseudo = |of: &Type| of.category() == tidepool_types::Category::Pseudo;
         let to_type = (!from.same_as(to) && !is_pseudo(to)).then(|| to.clone());
         let parameter = &function.parameters[position];
-        // An aggregate with DISTINCT must be spelled like its ORDER BY.
         let changes_domain = had != parameter.domain
             && !is_pseudo(&parameter.data_type)
-            && !parameter.data_type.is_polymorphic()
-            && function.aggregation.is_none();
+            && !parameter.data_type.is_polymorphic();
         // A written cast would cut a value that the call turns down as too long, or override a COLLATE.
         let would_differ = |domain: &catalog::Domain| {
             let base = domain.base.element().unwrap_or(&domain.base);
@@ -813,7 +812,10 @@ impl<'a> Binder<'a> {
         ArgumentCasts {
             to_base: (changes_domain && domain.is_none() && to_type.is_none())
                 .then(|| to.without_typmod()),
-            to_domain: domain.filter(|it| changes_domain && !would_differ(it)).map(|it| it.id),
+            to_domain: domain.filter(|_| changes_domain).map(|it| it.id),
+            // An aggregate with DISTINCT must be spelled like its ORDER BY.
+            may_differ: function.aggregation.is_some() || domain.is_some_and(|it| would_differ(it)),
+            is_gathered: parameter.mode == ParameterMode::Variadic && !is_spread,
             to_type,
         }
     }
@@ -838,7 +840,13 @@ impl<'a> Binder<'a> {
         }
         let given = arguments.values.iter().zip(&arguments.domains).zip(&places);
         let casts = given.map(|((value, &had), (position, to))| {
-            self.casts_of_argument(function, *position, (&value.data_type, had), to)
+            self.casts_of_argument(
+                function,
+                *position,
+                (&value.data_type, had),
+                to,
+                arguments.spread,
+            )
         });
         let casts = casts.collect();
         self.note_call(arguments.location, function.id, casts);

@@ -32,6 +32,8 @@ pub struct Meaning {
     pub of_extensions: Vec<(i32, &'static str)>,
     /// The extensions whose `=` a USING or a NATURAL JOIN stands for.
     pub joined_by: Vec<&'static str>,
+    /// Where a bare `tableoid` stands that only an earlier release would take, and the name of the item that it means.
+    pub old_table_oids: Vec<(i32, Text)>,
     /// For each statement of the text.
     pub resolutions: Vec<Resolution>,
 }
@@ -140,6 +142,17 @@ impl Meaning {
     ) -> Result<Meaning> {
         let texts = holder.texts();
         let uses = texts.iter().find(|it| it.0 == place).ok_or_else(syntax::malformed)?.2;
+        Meaning::among(text, uses, holder, place, environment)
+    }
+
+    /// The same, if it were kept with these [`tidepool_catalog::StoredSql::uses`].
+    pub fn among(
+        text: &str,
+        uses: &[ObjectId],
+        holder: &Object,
+        place: Place,
+        environment: &Environment,
+    ) -> Result<Meaning> {
         let function =
             if let Object::Function(function) = holder { Some(&**function) } else { None };
         let inputs = function.filter(|_| place == Place::Body).map(Inputs);
@@ -185,8 +198,11 @@ impl Meaning {
     }
 
     fn objects(&self) -> impl Iterator<Item = ObjectId> {
-        let calls = self.resolutions.iter().flat_map(|it| &it.calls).map(|call| call.object);
-        self.resolutions.iter().flat_map(|it| &it.dependencies).copied().chain(calls)
+        self.resolutions.iter().flat_map(|it| &it.dependencies).copied().chain(self.calls())
+    }
+
+    pub fn calls(&self) -> impl Iterator<Item = ObjectId> {
+        self.resolutions.iter().flat_map(|it| &it.calls).map(|call| call.object)
     }
 
     /// As in PostgreSQL, a whole row does not count as each of its columns.
@@ -364,6 +380,13 @@ impl Binder<'_> {
         let (names, location) = (syntax::strings(&reference.fields), reference.location);
         if let Some(shown) = &found.shown {
             return self.note(location, Referent::Column(shown.clone()));
+        }
+        if names == ["tableoid"]
+            && !matches!(self.item_of_bare_table_oid(), Ok(Some(_)))
+            && let Ok(Some(item)) = self.item_of_table_oid(&names)
+        {
+            let old = (location, item.name.clone());
+            self.own_meaning().into_iter().for_each(|it| it.old_table_oids.push(old.clone()));
         }
         let mut root = &found.value.expr;
         while let Expr::Apply(Operation::Field(_), row) = root {

@@ -187,13 +187,17 @@ pub struct ResolvedCall {
     pub casts: Vec<ArgumentCasts>,
 }
 
-/// What a call has done to an argument, as far as written casts would do the same.
+/// What a call has done to an argument.
 #[derive(Clone, Debug)]
 pub struct ArgumentCasts {
     pub to_type: Option<Type>,
     /// The parameter's type, if that is no domain and is the base of the argument's.
     pub to_base: Option<Type>,
     pub to_domain: Option<ObjectId>,
+    /// A written cast for the sake of a domain could do more than the call does.
+    pub may_differ: bool,
+    /// It is one of those that the call gathers into a VARIADIC array.
+    pub is_gathered: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as ast, OnConflictAction, OverridingKind};
-use tidepool_catalog::{ColumnDefault, Privileges, Table};
+use tidepool_catalog::{ColumnDefault, IndexPart, IndexSource, Privileges, Table};
 use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::{Comparison, Result, SqlError, Type, bail};
 
@@ -582,7 +582,7 @@ impl Binder<'_> {
                 }
             };
             simplify(&mut part)?;
-            wanted.push(part);
+            wanted.push((part, super::syntax::strings(&element.opclass).pop()));
         }
         let mut known = self.conditions(&infer.where_clause, Clause::Plain("index predicates"))?;
         if known.iter().any(Expr::has_subquery) {
@@ -592,19 +592,33 @@ impl Binder<'_> {
         let mut shapes = self.index_shapes(table)?;
         shapes.iter_mut().for_each(|shape| shape.shift(of.first));
         let key: Vec<_> = table.key_columns().iter().map(|&at| Expr::Slot(of.column(at))).collect();
-        let has_parts = |parts: &[Expr]| {
-            parts.iter().all(|part| wanted.contains(part))
-                && wanted.iter().all(|part| parts.contains(part))
+        let has_parts = |index: Option<usize>| {
+            let exprs = index.map_or(&key, |at| &shapes[at].parts);
+            let is_meant = |at: usize, (expr, class): &(Expr, Option<&str>)| {
+                let part = match index {
+                    Some(index) => table.indexes[index].parts[at].clone(),
+                    None => {
+                        let position = table.key_columns()[at];
+                        let data_type = table.column(position).data_type.clone();
+                        IndexPart::ascending(IndexSource::Column(position), data_type)
+                    }
+                };
+                // The cast to the type of an operator class is not written.
+                let is_cast = part.operator_class.is_some()
+                    && matches!(&exprs[at], Expr::Apply(Operation::Cast(_), it) if it[0] == *expr);
+                (exprs[at] == *expr || is_cast) && class.is_none_or(|it| part.has_class(it))
+            };
+            (0..exprs.len()).all(|at| wanted.iter().any(|it| is_meant(at, it)))
+                && wanted.iter().all(|it| (0..exprs.len()).any(|at| is_meant(at, it)))
         };
         let fits = |index: &Option<usize>| {
-            has_parts(index.map_or(&key, |at| &shapes[at].parts))
-                && index.is_none_or(|at| shapes[at].covers(&known))
+            has_parts(*index) && index.is_none_or(|at| shapes[at].covers(&known))
         };
         let arbiters: Vec<_> = unique_indexes(table).filter(fits).collect();
         // PostgreSQL may plan with the parameter's value, and so find a partial index.
         let has_parameter =
             known.iter().any(|it| it.any(&mut |it| matches!(it, Expr::Parameter(_))));
-        let is_in_doubt = |at: usize| !arbiters.contains(&Some(at)) && has_parts(&shapes[at].parts);
+        let is_in_doubt = |at: usize| !arbiters.contains(&Some(at)) && has_parts(Some(at));
         if has_parameter && unique_indexes(table).flatten().any(is_in_doubt) {
             return Err(SqlError::unsupported(
                 "choosing ON CONFLICT's partial index by a parameter",

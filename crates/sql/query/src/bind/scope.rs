@@ -391,9 +391,22 @@ impl Binder<'_> {
         is_plain.then(|| Column::new("ctid", Expr::Slot(of.key()).typed(Type::Tid)))
     }
 
-    fn item_of_table_oid(&self, names: &[&str]) -> Result<Option<&Item>> {
+    pub(super) fn item_of_table_oid(&self, names: &[&str]) -> Result<Option<&Item>> {
         match *names {
-            ["tableoid"] => self.item_of_bare_table_oid(),
+            ["tableoid"] => {
+                // Earlier releases took the first table's, and the definitions that they have stored keep that meaning.
+                let items =
+                    self.levels.last().filter(|_| self.stored_uses.is_some()).map(|it| &it.items);
+                let first =
+                    items.and_then(|all| all.iter().find(|it| it.has_table_oid(self.catalog)));
+                match (self.item_of_bare_table_oid(), first) {
+                    (Ok(Some(item)), _) => {
+                        Ok(Some(item).filter(|it| it.has_table_oid(self.catalog)))
+                    }
+                    (_, Some(first)) => Ok(Some(first)),
+                    (other, None) => other,
+                }
+            }
             [ref qualifier @ .., "tableoid"] => {
                 Ok(self.find_item(qualifier)?.filter(|it| it.has_table_oid(self.catalog)))
             }
@@ -402,11 +415,8 @@ impl Binder<'_> {
     }
 
     /// It is looked for like any other column. A join shows its tables' only to its own condition.
-    fn item_of_bare_table_oid(&self) -> Result<Option<&Item>> {
+    pub(super) fn item_of_bare_table_oid(&self) -> Result<Option<&Item>> {
         let has_one = |item: &&Item| item.has_table_oid(self.catalog);
-        // Earlier releases took the first table's, and the definitions that they have stored keep that meaning.
-        let first = self.levels.last().and_then(|it| it.items.iter().find(has_one));
-        let first = first.filter(|_| self.stored_uses.is_some());
         for level in self.visible_levels() {
             let items = level.items[level.visible_from..].iter().filter(|it| !it.only_qualified);
             let sides = level.sides.into_iter().flatten().map(|at| &level.items[at]);
@@ -414,12 +424,11 @@ impl Binder<'_> {
             let mut meant = shown.chain(sides.filter(has_one));
             match (meant.next(), meant.next()) {
                 (None, _) => {}
-                (only, None) => return Ok(only.filter(has_one)),
-                _ if first.is_some() => break,
+                (only, None) => return Ok(only),
                 _ => bail!(AMBIGUOUS_COLUMN, "column reference \"tableoid\" is ambiguous"),
             }
         }
-        Ok(first)
+        Ok(None)
     }
 
     /// It tells a row's partition, and so its key. Only a table's own expressions need no SELECT for it.

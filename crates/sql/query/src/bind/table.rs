@@ -225,10 +225,12 @@ impl Binder<'_> {
             };
             let parts: Vec<_> = parts.collect::<Result<_>>()?;
             let doubt = self.catalog.doubt_about(table, index);
-            let is_doubtful = table.is_old_index(index.id)
-                && parts.iter().chain(&predicate).any(|it| doubtful::has_changed(self.catalog, it))
-                || doubt.is_some_and(|it| it != tidepool_catalog::Doubt::Unverified);
-            let follows_styles = parts.iter().chain(&predicate).any(Expr::follows_styles);
+            let exprs = || parts.iter().chain(&predicate);
+            let follows_styles = exprs().any(Expr::follows_styles);
+            let is_doubtful = doubt.is_some()
+                || follows_styles
+                || table.is_old_index(index.id)
+                    && exprs().any(|it| doubtful::has_changed(self.catalog, it));
             shapes.push(IndexShape {
                 parts,
                 predicate,
@@ -293,6 +295,9 @@ impl Binder<'_> {
             generated,
             domain_checks,
             checks: checks.collect::<Result<_>>()?,
+            proven_checks: (table.checks.iter())
+                .map(|it| it.validated && self.catalog.has_always_run_alike(&it.expression.uses))
+                .collect(),
             indexes: self.index_shapes(table)?,
             trigger_conditions: conditions.collect::<Result<_>>()?,
             has_stable_trigger: table.triggers.iter().any(|trigger| {

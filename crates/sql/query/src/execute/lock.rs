@@ -248,7 +248,7 @@ impl<'p> LockRows<'p> {
                 Locked { rewritten: true, .. }
                     if self.lock.is_for_writing && run.is_overtaken(&target.of, &at) =>
                 {
-                    return Err(crate::write::already_modified());
+                    return Err(tidepool_catalog::already_modified());
                 }
                 _ => return Ok(false),
             }

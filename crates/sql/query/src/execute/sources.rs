@@ -95,6 +95,7 @@ impl<'p> Virtual<'p> {
                             .await?;
                     }
                     let mut rows = host.catalog_session().cache().rows_of(table, viewer).await?;
+                    crate::moments::show_local_moments(table, &mut rows, &host.context().time_zone);
                     super::updatable::mark_views(table, &mut rows, host).await.map(|()| rows)
                 }
             },

@@ -112,12 +112,13 @@ impl IncrementPlan {
         // An increment leaves a number where there was one.
         let of_domains =
             of_domains.filter(|check| check.error.state != SqlState::NOT_NULL_VIOLATION);
-        let own = table.checks.iter().map(|check| check.validated).zip(&modify.layout.checks);
-        for (is_validated, expr) in own.chain(of_domains.map(|check| (true, &check.test))) {
+        let own = modify.layout.proven_checks.iter().copied().zip(&modify.layout.checks);
+        for (is_proven, expr) in own.chain(of_domains.map(|check| (true, &check.test))) {
             for part in expr.clone().into_conjuncts() {
-                // What was true when the row was written stays so, unless it reads the clock.
-                let is_settled =
-                    is_validated && part.volatility() == tidepool_types::Volatility::Immutable;
+                // What was true when the row was written stays so, unless it reads the clock or a table.
+                let is_settled = is_proven
+                    && !part.calls_reader()
+                    && part.volatility() == tidepool_types::Volatility::Immutable;
                 if !is_settled || part.reads(|slot| is_changed(&(slot.0 as u16))) {
                     conditions.push(Condition::of(&part, &stored, false)?);
                 }

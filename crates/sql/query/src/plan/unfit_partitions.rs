@@ -3,12 +3,12 @@
 //! PostgreSQL asks each partition that it has not ruled out while planning, even if no row there matches. That depends on
 //! the parameters, so each run decides anew. One that it may have ruled out is asked here only once a row of it is written.
 
-use tidepool_catalog::ObjectId;
-use tidepool_types::{Comparison, Result, SqlError, Value};
+use tidepool_catalog::{ObjectId, Strategy};
+use tidepool_types::{Comparison, Result, SqlError, Type, Value};
 
 use super::partitions::test_in;
 use super::{implies, listed_values, simplify};
-use crate::expr::{Expr, Operation, Slots};
+use crate::expr::{Expr, Operation, Slot, Slots};
 use crate::node::{Kind, Node, TableSlots};
 use crate::parse::with_room;
 use crate::partitions::{Partitions, Relation};
@@ -107,22 +107,33 @@ impl UnfitPartitions {
         }
         let (mut tests, mut unsure) = (Vec::new(), Vec::new());
         for router in partitions.routers.values() {
-            let key = &router.table.partitioning.as_ref()?.reads;
-            let mut is_pinned = false;
+            let partitioning = router.table.partitioning.as_ref()?;
+            let key = &partitioning.reads;
+            let (mut is_pinned, mut may_exclude_null) = (false, false);
             for condition in own().filter(|it| reads(it, key)) {
-                // Our pruning is as sharp as PostgreSQL's only in the simple cases.
-                let [part] = &router.key[..] else { return None };
-                if part.as_slot().is_some() && is_opaque(condition) {
+                // PostgreSQL reads `k = k` as IS NOT NULL.
+                may_exclude_null |= condition.any(&mut |it| {
+                    matches!(it, Expr::Apply(Operation::IsNull, _))
+                        || it.comparisons().any(|it| it.0 == it.2)
+                });
+                if router
+                    .key
+                    .iter()
+                    .all(|part| is_opaque(condition, part, of, partitioning.strategy))
+                {
                     continue;
                 }
+                // Our pruning is as sharp as PostgreSQL's only in the simple cases.
+                let [part] = &router.key[..] else { return None };
                 let test = test_in(condition, part, of)?;
+                may_exclude_null = true;
                 is_pinned |=
                     !matches!(test.relation, Relation::Compares(it) if it != Comparison::Equal);
                 tests.push((test.value.as_constant()?.clone(), test));
             }
             // Our pruning takes a listed NULL to lie above all values. PostgreSQL's knows that it passes no comparison.
             if !is_pinned
-                && own().any(|it| reads(it, key))
+                && may_exclude_null
                 && let Some(id) = router.map.listing_null()
             {
                 unsure.extend(partitions.prune(id, &[]));
@@ -189,18 +200,76 @@ fn without_not(condition: Expr) -> Expr {
             Expr::Apply(And, parts) => Or.of(all(parts)),
             Expr::Apply(Or, parts) => And.of(all(parts)),
             Expr::Apply(Compare(test), sides) => Compare(test.negated()).of(sides.clone()),
+            listed if let Some(spelled) = spelled_out(listed) => without_not(spelled.negated()),
             _ => condition,
         },
+        _ if let Some(spelled) = spelled_out(&condition) => spelled,
         _ => condition,
     }
 }
 
-/// Whether it compares two columns, or a sum or the like. No partition is pruned by that.
-fn is_opaque(condition: &Expr) -> bool {
-    condition.comparisons().any(|(side, _, other)| {
-        side.reads(|_| true)
-            && (other.reads(|_| true) || matches!(side, Expr::Apply(Operation::Integer(..), _)))
-    })
+/// A comparison with ANY or ALL of a short list, as one for each value.
+fn spelled_out(condition: &Expr) -> Option<Expr> {
+    let (test, joint) = match condition {
+        Expr::Apply(Operation::InSorted, _) => (Comparison::Equal, Operation::Or),
+        Expr::Apply(Operation::Quantified { test, all }, _)
+            if let Operation::Compare(test) = **test =>
+        {
+            (test, if *all { Operation::And } else { Operation::Or })
+        }
+        _ => return None,
+    };
+    let [side, Expr::Constant(Value::Array(list))] = condition.arguments() else { return None };
+    let compared =
+        |it: &Value| Operation::Compare(test).of([side.clone(), Expr::Constant(it.clone())]);
+    (1..MAX_CASES)
+        .contains(&list.elements.len())
+        .then(|| joint.of(Vec::from_iter(list.elements.iter().map(compared))))
+}
+
+/// Whether PostgreSQL prunes nothing by it, since it does not compare this part of the key as it is with a value.
+fn is_opaque(condition: &Expr, part: &Expr, of: &TableSlots, strategy: Strategy) -> bool {
+    use Operation::*;
+    let Some(column) = part.as_slot().map(|slot| slot.0 as u16) else { return false };
+    let is_key = |side: &Expr| is_or_wraps(side, of.column(column));
+    let are_opaque =
+        |parts: &[Expr]| parts.iter().all(|it| !is_key(it) && is_opaque(it, part, of, strategy));
+    let is_value = |it: &Expr| it.as_constant().is_some_and(|it| !it.is_null());
+    of.table.column(column).data_type != Type::Bool
+        && match condition {
+            Expr::Apply(Compare(_), sides) if sides.iter().all(|it| it.reads(|_| true)) => true,
+            Expr::Apply(Compare(test), sides)
+                if strategy == Strategy::Hash && sides.iter().any(is_key) =>
+            {
+                *test != Comparison::Equal
+            }
+            // This rules out only a partition of nothing but NULL.
+            Expr::Apply(Not, inner) if matches!(&inner[0], Expr::Apply(IsNull, it) if is_key(&it[0])) => {
+                true
+            }
+            Expr::Apply(Same(_), sides) => sides.iter().any(is_value),
+            Expr::Apply(Function(function), _)
+                if !["=", "<>", "<", "<=", ">", ">="].contains(&function.name) =>
+            {
+                true
+            }
+            Expr::Apply(
+                Integer(..) | Cast(_) | Coalesce | Greatest | Least | Array | Is(_) | Case,
+                _,
+            ) => true,
+            other => are_opaque(other.arguments()),
+        }
+}
+
+/// Also under what our binder may have put around a column that PostgreSQL compares as it is.
+fn is_or_wraps(expr: &Expr, column: Slot) -> bool {
+    let is_wrapper = match expr {
+        Expr::Apply(Operation::Cast(cast), _) => cast.from.is_string() == cast.to.is_string(),
+        Expr::Apply(Operation::Function(function), _) => function.name.starts_with("tidepool_"),
+        other => matches!(other, Expr::Apply(Operation::Row(_), _)),
+    };
+    expr.as_slot() == Some(column)
+        || is_wrapper && expr.arguments().iter().any(|it| is_or_wraps(it, column))
 }
 
 /// Of an OR, a `<>` or a list of values.

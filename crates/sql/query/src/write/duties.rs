@@ -77,6 +77,7 @@ impl TableLayout {
             partitions,
             // Asked below, always or by a method.
             checks: _,
+            proven_checks: _,
             domain_checks: _,
             trigger_conditions: _,
             has_stable_trigger: _,

@@ -191,9 +191,9 @@ impl Cascades {
         if writer.named.calls_stable() {
             view.snapshot().await?;
         }
+        let mut children = link.children(&transaction, &orphaned.reference);
         writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
         let mut has_stayed = false;
-        let mut children = link.children(&transaction, &orphaned.reference);
         while let Some((at, old)) = children
             .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
             .await?

@@ -29,8 +29,10 @@ pub struct TableLayout {
     pub(crate) defaults: Vec<(u16, Expr)>,
     pub(crate) generated: Vec<(u16, Expr)>,
     pub(crate) domain_checks: Vec<DomainCheck>,
-    /// This and the next two are in the order of the table's own lists.
+    /// This and the next three are in the order of the table's own lists.
     pub(crate) checks: Vec<Expr>,
+    /// Whether every stored row has passed the check as it is now.
+    pub(crate) proven_checks: Vec<bool>,
     pub(crate) indexes: Vec<IndexShape>,
     pub(crate) trigger_conditions: Vec<Expr>,
     /// Whether the function of one of its triggers is STABLE.
@@ -305,14 +307,22 @@ impl TableLayout {
                 && (index.reads.iter().any(|&column| is_set(column))
                     || table.triggers.iter().any(|it| it.before && it.for_each_row))
         };
-        let Some(Index { name, .. }) = self.doubtful_indexes().find(is_asked) else {
+        let mut indexes = table.indexes.iter().zip(&self.indexes);
+        let Some((Index { name, .. }, shape)) =
+            indexes.find(|it| it.1.is_doubtful && is_asked(&it.0))
+        else {
             return Ok(());
         };
-        Err(sql_error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "index \"{name}\" is from an earlier release, whose expression gave other answers"
-        )
-        .with_hint("Rebuild it with REINDEX."))
+        let (fault, hint) =
+            match shape.parts.iter().chain(&shape.predicate).any(Expr::follows_styles) {
+                true => ("depends on each writer's DateStyle or IntervalStyle", "Define it anew."),
+                false => (
+                    "is from an earlier release, and may not tell which rows collide",
+                    "Rebuild it with REINDEX, under the application's role and settings.",
+                ),
+            };
+        Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" {fault}")
+            .with_hint(hint))
     }
 
     pub(super) async fn check_domains(

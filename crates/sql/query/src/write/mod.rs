@@ -24,6 +24,5 @@ pub(crate) use layout::{DomainCheck, IndexShape};
 pub use recomputer::Recomputer;
 pub use triggers::work_off_deferred;
 pub use writer::TableWriter;
-pub(crate) use writer::already_modified;
 
 pub(crate) use layout::{NoPolicy, RowPolicy};

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidepool_base::Key;
-use tidepool_catalog::{Departure, Index, IndexEntry, ObjectId, Upkeep};
+use tidepool_catalog::{Departure, Index, IndexEntry, ObjectId, Upkeep, already_modified};
 use tidepool_txn::{EngineError, LockMode, LockUse, RowKey};
-use tidepool_types::{Result, SqlError, Value, sql_error};
+use tidepool_types::{Result, Value};
 
 use super::triggers::Occasion;
 use super::{Agenda, TableLayout};
@@ -622,12 +622,4 @@ impl TableWriter {
     fn has_triggers(&self) -> bool {
         !self.layout.table.triggers.is_empty()
     }
-}
-
-pub(crate) fn already_modified() -> SqlError {
-    sql_error!(
-        TRIGGERED_DATA_CHANGE_VIOLATION,
-        "tuple to be updated was already modified by an operation triggered by the current command"
-    )
-    .with_hint("Consider using an AFTER trigger instead of a BEFORE trigger.")
 }

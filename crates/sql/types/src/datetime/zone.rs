@@ -109,7 +109,7 @@ impl TimeZone {
     }
 
     /// Whether it has always agreed with UTC.
-    pub(crate) fn is_utc(&self) -> bool {
+    pub fn is_utc(&self) -> bool {
         let start = jiff::Timestamp::MIN;
         self.rules.to_offset(start).is_zero() && self.rules.following(start).next().is_none()
     }
