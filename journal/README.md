@@ -10,6 +10,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A commit is one record in one log](one-log-record.md)
 - [One counter gives all timestamps](central-timestamps.md)
 - [Increments don't hold their row](escrow.md)
+- [More spellings are increments](other-increments.md)
 - [Beside Oracle RAC, Db2 pureScale and PolarDB-MP](prior-art.md)
 - [The first version's figures](first-figures.md)
 - [What the first fixes after `69d893fa` cost](cost-of-the-first-fixes.md)

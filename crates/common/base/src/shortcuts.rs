@@ -44,6 +44,8 @@ shortcuts! {
     Guesses = guesses, ON, Live;
     /// An increment reserves its amount, and does not lock its row. One that is declared deferred always does so.
     Escrow = escrow, ON, Live;
+    /// An upsert can be an increment, and so can an update with COALESCE, CASE, RETURNING or a subquery on a row that it holds.
+    OtherIncrements = other_increments, ON, Live;
     /// A writer takes a hot row from one that has yet to commit.
     Chains = chains, ON, Live;
     /// A writer in a chain says with its lock what it will make of the row.

@@ -392,6 +392,14 @@ impl Expr {
         self.any(&mut |part| part.subquery().is_some())
     }
 
+    /// One more than the highest position of a parameter in it.
+    pub fn parameters_used(&self) -> usize {
+        match self {
+            Expr::Parameter(position) => position + 1,
+            _ => self.arguments().iter().map(Expr::parameters_used).max().unwrap_or(0),
+        }
+    }
+
     pub fn size(&self) -> usize {
         1 + self.arguments().iter().map(Expr::size).sum::<usize>()
     }

@@ -338,16 +338,29 @@ impl Plan {
 
     /// Runs the statement to its end, drops any rows, and returns how many it affected.
     pub async fn run(self: &Arc<Self>, host: &mut dyn Host, parameters: &[Value]) -> Result<u64> {
+        self.run_to(host, parameters, u64::MAX, None).await
+    }
+
+    #[inline]
+    async fn run_to(
+        self: &Arc<Self>,
+        host: &mut dyn Host,
+        parameters: &[Value],
+        most_rows: u64,
+        mut first: Option<&mut Vec<Value>>,
+    ) -> Result<u64> {
         host.admit(self, parameters).await?;
         // Only a function could run DDL in the middle of a shortcut.
         let _in_use = (self.program.calls_functions)
             .then(|| host.catalog_session().start_using(&self.shared_table_locks));
         if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
-            && shortcut.run(host, parameters).await?
+            && shortcut
+                .run(host, parameters, first.as_deref_mut().unwrap_or(&mut Vec::new()))
+                .await?
         {
             return Ok(1);
         }
-        run_at_once(self, host, parameters, u64::MAX, None).await
+        run_at_once(self, host, parameters, most_rows, first).await
     }
 
     /// Runs the statement, and appends its first row to `first`. Returns the number of rows. A query
@@ -359,8 +372,7 @@ impl Plan {
         most_rows: u64,
         first: &mut Vec<Value>,
     ) -> Result<u64> {
-        host.admit(self, parameters).await?;
-        run_at_once(self, host, parameters, most_rows, Some(first)).await
+        self.run_to(host, parameters, most_rows, Some(first)).await
     }
 
     /// Whether it writes rows, and so runs to its end before it shows one.

@@ -3,8 +3,29 @@
 use tidepool_base::{Change, KeyRange, Row, TreeId};
 
 use super::locks::own_row;
-use super::{Result, Source, View};
-use crate::{EngineError, LockMode, WaitPolicy};
+use super::{Increments, Result, Source, Transaction, View};
+use crate::{EngineError, LockMode, RowKey, WaitPolicy};
+
+impl Transaction {
+    /// Whether no one else can change the row once it has been read, which makes a reservation a lock.
+    pub fn keeps_others_from(&self, row: &RowKey) -> bool {
+        let state = self.state();
+        let slot = state.buffer.find(row);
+        slot.is_some_and(|it| it.newest().is_some() || it.mode >= Some(LockMode::Share))
+    }
+
+    /// Whether increments of the row are likely to meet. `is_declared` is as for [`Self::increment`].
+    pub fn is_contended(&self, row: &RowKey, is_declared: bool) -> bool {
+        is_declared
+            || self.state().increments == Increments::Deferred
+            || self.0.engine.is_crowded(row)
+    }
+
+    /// For an upsert whose increment was refused. It does not mind if the row that it waited for has been replaced.
+    pub fn take_any_row_at(&self, row: &RowKey) {
+        self.state().awaited.retain(|it| it.row != *row);
+    }
+}
 
 impl View {
     /// For a statement with NOWAIT or SKIP LOCKED, which must not wait for those who share a row's increments either.

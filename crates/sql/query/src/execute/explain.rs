@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use tidepool_txn::View;
 use tidepool_types::{Comparison, Context, Result, Type, Value, bail, quote_literal};
 
+use super::counter::Counter;
 use super::document::{Field, Fields};
 use super::instance::Operators;
 use crate::bind::syntax::{each, optional};
@@ -17,6 +18,7 @@ use crate::node::{
     Scan, SortKey,
 };
 use crate::parse::with_room;
+use crate::plan::Shortcut;
 use crate::{Host, OutputColumn};
 
 #[derive(Clone, Debug)]
@@ -420,10 +422,12 @@ impl Printer<'_> {
                     Action::Delete => "Delete",
                     Action::Merge(_) => "Merge",
                 };
-                let is_increment = matches!(
-                    crate::plan::Shortcut::find(self.program),
-                    Some(crate::plan::Shortcut::Increment { .. })
-                );
+                let is_increment = match &modify.action {
+                    Action::Insert { conflict: Some(conflict), .. } => {
+                        Counter::find(node, conflict, &modify.layout, &conflict.arbiters).is_some()
+                    }
+                    _ => Shortcut::find(self.program).is_some_and(|it| it.is_increment()),
+                };
                 let note = if is_increment { "eligible for escrow" } else { "" };
                 return (
                     format!("{verb} on {}", modify.of.table.name),

@@ -7,6 +7,7 @@ mod aggregate;
 mod ahead;
 mod budget;
 mod by_date;
+mod counter;
 mod cte;
 mod current_row;
 mod deferred;
@@ -108,6 +109,8 @@ enum Stage {
     },
     /// The lines of an EXPLAIN, and how many were given.
     Listed(Vec<Value>, usize),
+    /// What a shortcut returns, and whether it was given.
+    Returned(Vec<Value>, bool),
     Done,
 }
 
@@ -159,7 +162,7 @@ impl Execution {
         match &self.stage {
             Stage::Ready { .. } | Stage::Done => weigh(&self.parameters),
             Stage::Running { instance, .. } => instance.size_bytes(),
-            Stage::Listed(lines, _) => weigh(lines),
+            Stage::Listed(values, _) | Stage::Returned(values, _) => weigh(values),
         }
     }
 
@@ -181,6 +184,7 @@ impl Execution {
         Ok(match &mut self.stage {
             Stage::Running { instance, .. } => Some(&instance.operators().row),
             Stage::Listed(lines, given) => Some(&lines[*given - 1..*given]),
+            Stage::Returned(row, _) => Some(row),
             Stage::Ready { .. } | Stage::Done => None,
         })
     }
@@ -207,6 +211,7 @@ impl Execution {
                 *given += 1;
                 return Ok(*given <= lines.len());
             }
+            Stage::Returned(_, is_given) => return Ok(!std::mem::replace(is_given, true)),
             Stage::Ready { .. } | Stage::Done => return Ok(false),
         };
         operators.row.clear();
@@ -242,10 +247,15 @@ impl Execution {
             (self.row_count, self.in_use) = (lines.len() as u64, None);
             self.stage = Stage::Listed(lines, 0);
             return Ok(());
-        } else if let Some(shortcut) = &plan.shortcut
-            && Box::pin(shortcut.run(host, &self.parameters)).await?
+        }
+        let mut returned = Vec::new();
+        if let Some(shortcut) = &plan.shortcut
+            && Box::pin(shortcut.run(host, &self.parameters, &mut returned)).await?
         {
             self.row_count = 1;
+            if !returned.is_empty() {
+                (self.stage, self.in_use) = (Stage::Returned(returned, false), None);
+            }
             return Ok(());
         }
         let (mut instance, writes) = (Instance::of(&plan, host), plan.must_run_to_end());

@@ -5,6 +5,7 @@ use tidepool_txn::{EngineError, Isolation, LockMode, LockUse, Locked, RowKey, So
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
+use super::counter::Counters;
 use super::delegating::{Delegating, Fed, Piece, is_fed_whole_rows, may_be_large, source_of};
 use super::lock::{LockRows, current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
@@ -54,6 +55,9 @@ pub struct Writing<'p> {
     expects_no_conflict: bool,
     /// It did in the last run, as with running totals.
     expects_conflict: bool,
+    /// An upsert has lately found its row, or has not run yet. So it may be an increment.
+    expects_row: bool,
+    counters: Counters,
     scale: Scale,
     /// How many more rows it writes before it next thinks of workers.
     rows_until_review: usize,
@@ -130,6 +134,8 @@ impl<'p> Writing<'p> {
             memory: run.reservation(),
             expects_no_conflict: false,
             expects_conflict: false,
+            expects_row: false,
+            counters: Counters::default(),
             scale: if may_be_large(node) { Scale::Unknown } else { Scale::Small },
             rows_until_review: 0,
             delegating: None,
@@ -333,7 +339,8 @@ impl<'p> Writing<'p> {
             && self.modify.policies.is_empty()
         {
             // Among many keys one may well be taken. Checking the guess would then hold that row while it waits for a later key.
-            (self.expects_no_conflict, self.expects_conflict) = (false, false);
+            (self.expects_no_conflict, self.expects_conflict, self.expects_row) =
+                (false, false, false);
             Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
         }
         Ok(())
@@ -355,10 +362,15 @@ impl<'p> Writing<'p> {
         if let Some(Conflict { update: Some(update), .. }) = conflict {
             run.slots[update.excluded.key().0] = Value::Null;
         }
+        if let Some(conflict) = conflict.filter(|_| self.expects_row)
+            && Box::pin(self.add_to_counter(conflict, run, host)).await?
+        {
+            return Ok(true);
+        }
         if let Some(conflict) = conflict.filter(|_| self.expects_conflict)
             && let Some(written) = Box::pin(self.resolve_likely(conflict, run, host)).await?
         {
-            conflict.doubt.set(DOUBT_AFTER_CONFLICT);
+            conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
             return Ok(written);
         }
         let unless_conflicting = match conflict {
@@ -375,7 +387,7 @@ impl<'p> Writing<'p> {
                 && self.writer.will_assume_free(host, &self.row).await)
         {
             while let Some(found) = self.writer.find_conflict(host, &arbiters, &self.row).await? {
-                conflict.doubt.set(DOUBT_AFTER_CONFLICT);
+                conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
                 if let Some(written) = Box::pin(self.resolve(conflict, found, run, host)).await? {
                     return Ok(written);
                 }
@@ -383,10 +395,31 @@ impl<'p> Writing<'p> {
             }
         }
         unless_conflicting?;
+        conflict.iter().for_each(|it| it.doubt.inserts.set(DOUBT_AFTER_CONFLICT));
         let (of, key) = (&self.modify.of, self.writer.store_new(host, &self.row).await?);
         run.slots[of.columns()].swap_with_slice(&mut self.row);
         run.note_key(of, &key);
         self.note_aftermath(Event::Insert, run);
+        Ok(true)
+    }
+
+    /// Leaves the proposed row in the slots.
+    async fn add_to_counter(
+        &mut self,
+        conflict: &'p Conflict,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let Some(counter) = self.counters.get(self.node, conflict, &self.writer) else {
+            return Ok(false);
+        };
+        let Some(key) = counter.add(host, &self.writer, &run.parameters, &self.row).await? else {
+            return Ok(false);
+        };
+        conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
+        let of = &self.modify.of;
+        run.slots[of.columns()].swap_with_slice(&mut self.row);
+        run.note_written(of, RowKey { tree: self.writer.layout().table.tree, key });
         Ok(true)
     }
 
@@ -682,10 +715,13 @@ impl<'p> Operator<'p> for Writing<'p> {
     }
 
     fn open(&mut self, run: &mut Run<'p>) {
-        let doubt = match &self.modify.action {
-            Action::Insert { conflict: Some(Conflict { doubt, .. }), .. } => doubt.fade(),
-            _ => 0,
+        let (doubt, expects_row) = match &self.modify.action {
+            Action::Insert { conflict: Some(Conflict { doubt, update, .. }), .. } => {
+                (doubt.conflicts.fade(), doubt.inserts.fade() == 0 && update.is_some())
+            }
+            _ => (0, false),
         };
+        self.expects_row = expects_row && self.scale == Scale::Small && run.program.ctes.is_empty();
         self.expects_conflict = doubt == DOUBT_AFTER_CONFLICT;
         // A wrong guess would read again after its wait.
         self.expects_no_conflict = doubt == 0 && !run.program.needs_snapshot_to_wait;

@@ -146,9 +146,15 @@ pub struct Conflict {
     /// Whether the statement named them. If not, a partition's own indexes count too.
     pub is_inferred: bool,
     pub update: Option<ConflictUpdate>,
-    /// How many more runs must pass without a conflict, before one may assume that it has none.
     #[serde(skip)]
-    pub doubt: Doubt,
+    pub doubt: ConflictDoubt,
+}
+
+/// How many more runs must pass without each outcome, before one may count on the other.
+#[derive(Clone, Debug, Default)]
+pub struct ConflictDoubt {
+    pub conflicts: Doubt,
+    pub inserts: Doubt,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

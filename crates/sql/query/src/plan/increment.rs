@@ -7,28 +7,42 @@
 //!
 //! The statement may also set other columns to values that don't depend on the row, and may name the
 //! row by any unique key. That key is then one more guard.
+//!
+//! An owner adds to no NULL, so `COALESCE(column, ...)` counts as the column. Of a CASE, the parameters choose a branch, and
+//! what that branch asks of the row is one more guard.
 
 use std::sync::Arc;
 
-use tidepool_base::{Amount, Edit, Guard, Increment, Row};
+use smallvec::SmallVec;
+use tidepool_base::{Amount, Edit, Guard, Increment, Row, Shortcut, mark};
 use tidepool_catalog::Table;
-use tidepool_types::{Comparison, Context, SqlState, Type, Value};
+use tidepool_txn::RowKey;
+use tidepool_types::{Comparison, Context, Result, SqlState, Type, Value};
 
+use super::branches::{Branch, branches, chooses};
 use crate::evaluate::Inputs;
 use crate::expr::{Arithmetic, Expr, Operation, Slot};
 use crate::node::{Lock, Modify, TableSlots};
-use crate::{Duty, Event};
+use crate::{Duty, Event, Host, TableLayout};
 
 /// A leaf doesn't count an edit towards its size until it is pruned.
-const MAX_SET_BYTES: usize = 256;
+pub(super) const MAX_SET_BYTES: usize = 256;
 const UNITS_IN_ONE: i128 = 10_i128.pow(Amount::MAX_SCALE as u32);
 
 #[derive(Debug)]
 pub struct IncrementPlan {
     table: Arc<Table>,
-    additions: Vec<Sum>,
+    /// For each column, the first whose fixed conditions hold is made.
+    additions: Vec<Vec<Addition>>,
     assignments: Vec<(u16, Expr)>,
     conditions: Vec<Condition>,
+    has_choices: bool,
+}
+
+#[derive(Debug)]
+struct Addition {
+    conditions: Vec<Condition>,
+    sum: Sum,
 }
 
 /// `column ± term ± term ...`, from left to right.
@@ -85,34 +99,47 @@ impl IncrementPlan {
         assignments: &[(u16, Expr)],
         lock: &Lock,
     ) -> Option<IncrementPlan> {
-        let (of, table, only) = (&modify.of, &modify.of.table, lock.only_row.as_ref()?);
-        let is_changed =
-            |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
+        let (of, only) = (&modify.of, lock.only_row.as_ref()?);
         if !modify.policies.is_empty()
             || !modify.layout.is_served_by(&[Event::Update], &modify.assigned(), Self::foresees)
         {
             return None;
         }
-        let (fixed, sums): (Vec<_>, Vec<_>) =
-            assignments.iter().cloned().partition(|(_, expr)| is_fixed(expr));
-        let additions = sums.iter().map(|(column, expr)| addition(*column, expr, of));
-        let mut conditions = Vec::new();
-        for condition in &lock.recheck {
-            let is_key = |(position, part): (&u16, &Expr)| {
+        let is_key = |condition: &Expr| {
+            of.table.key_columns().iter().zip(&only.key).any(|(position, part)| {
                 let column = Expr::Slot(of.column(*position));
                 condition.comparisons().any(|it| it == (&column, Comparison::Equal, part))
-            };
-            if only.index.is_some() || !table.key_columns().iter().zip(&only.key).any(is_key) {
-                conditions.push(Condition::of(condition, of, true)?);
-            }
+            })
+        };
+        let conditions = lock.recheck.iter().filter(|it| only.index.is_some() || !is_key(it));
+        IncrementPlan::new(of, &modify.layout, assignments, conditions)
+    }
+
+    /// For a row that has been found by its key, and must meet `tests`.
+    pub fn new<'t>(
+        of: &TableSlots,
+        layout: &TableLayout,
+        assignments: &[(u16, Expr)],
+        tests: impl IntoIterator<Item = &'t Expr>,
+    ) -> Option<IncrementPlan> {
+        let table = &layout.table;
+        let is_changed =
+            |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
+        let (fixed, sums): (Vec<_>, Vec<_>) =
+            assignments.iter().cloned().partition(|(_, expr)| is_fixed(expr));
+        let additions = sums.iter().map(|(column, expr)| Addition::each_of(*column, expr, of));
+        let additions: Vec<_> = additions.collect::<Option<_>>()?;
+        let (mut conditions, mut has_choices) = (Vec::new(), sums.iter().any(|it| chooses(&it.1)));
+        for test in tests {
+            conditions.push(Condition::of(test, of, true)?);
+            has_choices |= chooses(test);
         }
         let stored = TableSlots { table: table.clone(), first: Slot(0), partitions: None };
-        let of_domains =
-            modify.layout.domain_checks.iter().filter(|check| is_changed(&check.column));
+        let of_domains = layout.domain_checks.iter().filter(|check| is_changed(&check.column));
         // An increment leaves a number where there was one.
         let of_domains =
             of_domains.filter(|check| check.error.state != SqlState::NOT_NULL_VIOLATION);
-        let own = modify.layout.proven_checks.iter().copied().zip(&modify.layout.checks);
+        let own = layout.proven_checks.iter().copied().zip(&layout.checks);
         for (is_proven, expr) in own.chain(of_domains.map(|check| (true, &check.test))) {
             for part in expr.clone().into_conjuncts() {
                 // What was true when the row was written stays so, unless it reads the clock or a table.
@@ -125,13 +152,19 @@ impl IncrementPlan {
             }
         }
         let is_set = |column: u16| fixed.iter().any(|assignment| assignment.0 == column);
-        if conditions.iter().filter_map(Condition::column).any(is_set)
-            || modify.layout.domain_checks.iter().any(|check| is_set(check.column))
+        let of_branches = additions.iter().flatten().flat_map(|it| &it.conditions);
+        if conditions.iter().chain(of_branches).filter_map(Condition::column).any(is_set)
+            || layout.domain_checks.iter().any(|check| is_set(check.column))
         {
             return None;
         }
-        let additions = additions.collect::<Option<_>>()?;
-        Some(IncrementPlan { table: table.clone(), additions, assignments: fixed, conditions })
+        Some(IncrementPlan {
+            table: table.clone(),
+            additions,
+            assignments: fixed,
+            conditions,
+            has_choices,
+        })
     }
 
     /// If not, it only sets columns, and so has nothing to gain by overlapping with others.
@@ -142,8 +175,14 @@ impl IncrementPlan {
     /// `None` if, with these parameters, only an ordinary update can tell what happens.
     pub fn prepare(&self, parameters: &[Value], context: &Context) -> Option<Increment> {
         let inputs = Inputs::new(&[], parameters, context);
-        let mut increment = Increment::default();
-        for sum in &self.additions {
+        if self.has_choices && !Shortcut::OtherIncrements.is_on() {
+            return None;
+        }
+        let (mut increment, mut chosen) = (Increment::default(), SmallVec::<[&Addition; 4]>::new());
+        for choices in &self.additions {
+            chosen.push(choices.iter().find(|it| it.applies(&inputs))?);
+        }
+        for Addition { sum, .. } in &chosen {
             let amount = sum.total(&inputs)?;
             let scale = match self.table.column(sum.column).data_type {
                 Type::Numeric(typmod) => typmod.precision_and_scale().map_or(i32::MAX, |it| it.1),
@@ -171,11 +210,11 @@ impl IncrementPlan {
                 .and_then(Edit::amount)
                 .map_or(0, Amount::units)
         };
-        for sum in self.additions.iter().filter(|sum| sum.terms.iter().any(|it| it.range.is_some()))
-        {
+        let sums = chosen.iter().map(|it| &it.sum);
+        for sum in sums.filter(|sum| sum.terms.iter().any(|it| it.range.is_some())) {
             sum.guard_steps(-added(sum.column), &inputs, guards)?;
         }
-        for condition in &self.conditions {
+        for condition in self.conditions.iter().chain(chosen.iter().flat_map(|it| &it.conditions)) {
             match condition {
                 Condition::Fixed(expr) => {
                     inputs.value(expr).ok().filter(Value::is_true).map(drop)?
@@ -203,10 +242,55 @@ impl IncrementPlan {
         }
         Some(increment)
     }
+
+    /// [`tidepool_txn::Transaction::increment`], with its event if the table is followed.
+    pub async fn make(
+        host: &dyn Host,
+        table: &Arc<Table>,
+        at: &RowKey,
+        increment: Increment,
+        is_deferred: bool,
+    ) -> Result<bool> {
+        let transaction = host.transaction();
+        let is_made = match host.catalog_session().followed(transaction, table).await? {
+            Some(it) => Box::pin(it.increment(transaction, at, increment, is_deferred)).await?,
+            None => transaction.increment(at, increment, is_deferred).await?,
+        };
+        mark!(statement_increments, is_made);
+        Ok(is_made)
+    }
+}
+
+impl Addition {
+    /// For the branches of an assignment that are sums.
+    fn each_of(column: u16, expr: &Expr, of: &TableSlots) -> Option<Vec<Addition>> {
+        let is_null_test = |test: &Expr| match test {
+            Expr::Apply(Operation::IsNull, inner) => inner[0].as_slot() == Some(of.column(column)),
+            _ => false,
+        };
+        let addition = |Branch { conditions, value }| {
+            // The row can't be asked which branch it wants, so one that the row chooses must add.
+            let may_add_nothing = !conditions.is_empty() && conditions.iter().all(is_fixed);
+            let sum = assigned_sum(column, &value, of, may_add_nothing)?;
+            let is_implied = |test: &&Expr| matches!(test, Expr::Apply(Operation::Not, inner) if is_null_test(&inner[0]));
+            let tests = conditions.iter().filter(|test| !is_implied(test));
+            let conditions = tests.map(|it| Condition::of(it, of, true)).collect::<Option<_>>()?;
+            Some(Addition { conditions, sum })
+        };
+        Some(Vec::from_iter(branches(expr).into_iter().filter_map(addition)))
+            .filter(|it| !it.is_empty())
+    }
+
+    fn applies(&self, inputs: &Inputs<'_>) -> bool {
+        self.conditions.iter().all(|condition| match condition {
+            Condition::Fixed(expr) => inputs.value(expr).is_ok_and(|it| it.is_true()),
+            _ => true,
+        })
+    }
 }
 
 /// The sum that is assigned to a column, with the column's own range as its last.
-fn addition(column: u16, expr: &Expr, of: &TableSlots) -> Option<Sum> {
+fn assigned_sum(column: u16, expr: &Expr, of: &TableSlots, may_add_nothing: bool) -> Option<Sum> {
     let target = &of.table.column(column).data_type;
     let uncast = match expr {
         // Only the column's own cast may be left to the guards. Any other rounds or fails in its own way.
@@ -218,6 +302,13 @@ fn addition(column: u16, expr: &Expr, of: &TableSlots) -> Option<Sum> {
         other => other,
     };
     let mut sum = Sum::of(uncast, of, false).filter(|sum| sum.column == column)?;
+    if sum.terms.is_empty() && may_add_nothing {
+        sum.terms.push(Term {
+            value: Expr::Constant(Value::Int(0)),
+            subtracted: false,
+            range: None,
+        });
+    }
     let own = match target {
         Type::Numeric(typmod) => match typmod.precision_and_scale() {
             Some((_, ..0)) => return None,
@@ -250,6 +341,9 @@ impl Sum {
                 let data_type = &of.table.columns.get(column)?.data_type;
                 let is_exact = data_type.is_integer() || matches!(data_type, Type::Numeric(_));
                 return is_exact.then(|| Sum { column: column as u16, terms: Vec::new() });
+            }
+            Expr::Apply(Operation::Coalesce, values) if expr.is_plain() => {
+                return Sum::of(&values[0], of, may_widen);
             }
             Expr::Apply(Operation::Cast(cast), value)
                 if may_widen && cast.from.is_integer() && cast.to == Type::NUMERIC =>
@@ -310,7 +404,7 @@ impl Sum {
 }
 
 /// Whether it has one value for the statement, whatever the row.
-fn is_fixed(expr: &Expr) -> bool {
+pub(super) fn is_fixed(expr: &Expr) -> bool {
     expr.is_plain() && expr.slots().is_empty()
 }
 
@@ -372,7 +466,7 @@ fn guard_range(column: u16, least: Option<i128>, most: Option<i128>, guards: &mu
 }
 
 /// Equal fields hold equal values, though the reverse is not always so.
-fn guard_equal(column: u16, value: &Value, guards: &mut Vec<Guard>) {
+pub(super) fn guard_equal(column: u16, value: &Value, guards: &mut Vec<Guard>) {
     let mut stored = Row::new();
     value.write_field(&mut stored);
     match stored.fields().next().and_then(Amount::of).map(Amount::units) {

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidepool_base::Shortcut as Switch;
 use tidepool_catalog::{ObjectId, Table};
 use tidepool_txn::{IncrementHabit, LockMode};
 use tidepool_types::{Result, Value};
 
 use super::increment::IncrementPlan;
+use super::lookups::Lookups;
+use super::returned::{Returned, unprojected};
 use crate::evaluate::Inputs;
 use crate::execute::{Location, evaluate_alone, locate};
 use crate::expr::Expr;
@@ -18,7 +21,7 @@ use crate::node::{
 };
 use crate::{Duty, Event, Host, TableLayout, TableWriter};
 
-/// A whole statement that writes one row and returns nothing.
+/// A whole statement that writes one row.
 #[derive(Debug)]
 pub enum Shortcut {
     Insert {
@@ -33,7 +36,10 @@ pub enum Shortcut {
         habit: Option<Arc<IncrementHabit>>,
         /// As the table is declared that the statement names, which may be an ancestor of `table`.
         is_deferred: bool,
+        returned: Returned,
     },
+    /// An increment with subqueries, which its last parameters stand for.
+    WithLookups(Lookups, Box<Shortcut>),
     /// An increment of a partitioned table, as that of whichever partition its key is in.
     Routed {
         scan: Box<PartitionScan>,
@@ -45,13 +51,27 @@ pub enum Shortcut {
 
 impl Shortcut {
     pub fn find(program: &Program) -> Option<Shortcut> {
-        if program.takes_snapshot_first || program.needs_snapshot_to_wait {
+        let (outputs, root) = unprojected(&program.root, &program.outputs)?;
+        if matches!(&root.kind, Kind::Modify(it) if matches!(it.action, Action::Update(_)))
+            && let Some((lookups, mut root)) = Lookups::take_out(program)
+        {
+            skip_snapshot(&mut root, true);
+            let (outputs, root) = unprojected(&root, &program.outputs)?;
+            return Some(Shortcut::WithLookups(
+                lookups,
+                Box::new(Shortcut::of(root, &outputs, true)?),
+            ));
+        } else if program.takes_snapshot_first || program.needs_snapshot_to_wait {
             return None;
         }
-        Shortcut::of(&program.root, program.subqueries.is_empty() && program.ctes.is_empty())
+        Shortcut::of(root, &outputs, program.subqueries.is_empty() && program.ctes.is_empty())
     }
 
-    fn of(root: &Node, is_alone: bool) -> Option<Shortcut> {
+    pub fn is_increment(&self) -> bool {
+        !matches!(self, Shortcut::Insert { .. })
+    }
+
+    fn of(root: &Node, outputs: &[Expr], is_alone: bool) -> Option<Shortcut> {
         let (Kind::Modify(modify), [input]) = (&root.kind, &root.inputs[..]) else { return None };
         if !modify.policies.is_empty()
             || modify.layout.leaves.values().any(|leaf| !leaf.table.triggers.is_empty())
@@ -61,6 +81,7 @@ impl Shortcut {
         match (&modify.action, &input.kind) {
             (Action::Insert { values, conflict: None }, Kind::Unit)
                 if modify.layout.is_served_by(&[Event::Insert], &[], lone_insert_does)
+                    && outputs.is_empty()
                     && !values.iter().any(Expr::has_subquery) =>
             {
                 Some(Shortcut::Insert { layout: modify.layout.clone(), values: values.clone() })
@@ -72,7 +93,7 @@ impl Shortcut {
                         return None;
                     }
                     let increment = |(id, arm): (&ObjectId, &Node)| {
-                        Some((*id, Shortcut::of_partition(modify, lock, arm)?))
+                        Some((*id, Shortcut::of_partition(modify, lock, arm, outputs)?))
                     };
                     let increments: BTreeMap<_, _> = scan
                         .leaves
@@ -94,12 +115,14 @@ impl Shortcut {
                 let (row, plan) =
                     (lock.only_row.clone().filter(|it| it.is_alone)?, lock.forecast.clone()?);
                 let is_by_key_alone = row.index.is_none() && lock.recheck.len() == row.key.len();
+                let returned = Returned::find(outputs, modify, lock)?;
                 plan.adds().then(|| Shortcut::Increment {
                     habit: is_by_key_alone.then(Arc::default),
                     table: modify.of.table.clone(),
                     is_deferred: modify.of.table.defers_increments(),
                     row,
                     plan,
+                    returned,
                 })
             }
             _ => None,
@@ -107,7 +130,12 @@ impl Shortcut {
     }
 
     /// As if the UPDATE had named the partition that `arm` reads, with that one's own checks and indexes.
-    fn of_partition(modify: &Modify, lock: &Lock, arm: &Node) -> Option<Shortcut> {
+    fn of_partition(
+        modify: &Modify,
+        lock: &Lock,
+        arm: &Node,
+        outputs: &[Expr],
+    ) -> Option<Shortcut> {
         let (Kind::Scan(scan), [target]) = (&arm.kind, &lock.targets[..]) else { return None };
         let partition = modify.of.partition();
         if modify.action.assignments().iter().any(|it| it.1.reads(|slot| Some(slot) == partition)) {
@@ -119,40 +147,63 @@ impl Shortcut {
         let mut update = Kind::Modify(Box::new(Modify { of, layout, ..modify.clone() }))
             .over([Kind::Lock(Box::new(lock)).over([arm.clone()])]);
         skip_snapshot(&mut update, true);
-        let mut shortcut = Shortcut::of(&update, true)?;
+        let mut shortcut = Shortcut::of(&update, outputs, true)?;
         if let Shortcut::Increment { is_deferred, .. } = &mut shortcut {
             *is_deferred = modify.of.table.defers_increments();
         }
         Some(shortcut)
     }
 
-    /// Returns true if it wrote the row. If false it has done nothing, and the operators must.
-    pub async fn run(&self, host: &mut dyn Host, parameters: &[Value]) -> Result<bool> {
+    /// Returns true if it wrote the row, and then leaves what RETURNING asks for in `outputs`. If false it has
+    /// done nothing, and the operators must.
+    pub async fn run(
+        &self,
+        host: &mut dyn Host,
+        parameters: &[Value],
+        outputs: &mut Vec<Value>,
+    ) -> Result<bool> {
         match self {
-            Shortcut::Increment { table, row, plan, habit, is_deferred } => {
+            Shortcut::Increment { table, row, plan, habit, is_deferred, returned } => {
                 let transaction = host.transaction();
-                if !transaction.may_escrow() {
+                if !transaction.may_escrow()
+                    || !returned.is_empty() && !Switch::OtherIncrements.is_on()
+                {
                     return Ok(false);
                 }
-                let Some(increment) = plan.prepare(parameters, host.context()) else {
+                let Some(mut increment) = plan.prepare(parameters, host.context()) else {
+                    return Ok(false);
+                };
+                let inputs = Inputs::new(&[], parameters, host.context());
+                let at = match locate(table, row, &inputs, transaction).await {
+                    Ok(Location::At(at)) => at,
+                    Err(error) if error.engine.is_some() => return Err(error),
+                    _ => return Ok(false),
+                };
+                let seen = match returned.needs_row() {
+                    // A lock would bring the row in one round trip, so a second pays only where writers meet.
+                    true if !transaction.is_contended(&at, *is_deferred) => return Ok(false),
+                    true => Box::pin(transaction.glance(&at)).await?,
+                    false => None,
+                };
+                let context = host.context();
+                let Some(values) =
+                    returned.values(table, seen.as_ref(), &mut increment, parameters, context)
+                else {
                     return Ok(false);
                 };
                 habit.iter().for_each(|habit| transaction.note_habit(table.tree, habit));
-                let inputs = Inputs::new(&[], parameters, host.context());
-                match locate(table, row, &inputs, transaction).await {
-                    Ok(Location::At(row)) => {
-                        match host.catalog_session().followed(transaction, table).await? {
-                            Some(it) => {
-                                Box::pin(it.increment(transaction, &row, increment, *is_deferred))
-                                    .await
-                            }
-                            None => {
-                                Ok(transaction.increment(&row, increment, *is_deferred).await?)
-                            }
-                        }
-                    }
-                    Err(error) if error.engine.is_some() => Err(error),
-                    _ => Ok(false),
+                let is_made =
+                    IncrementPlan::make(host, table, &at, increment, *is_deferred).await?;
+                outputs.extend(values.into_iter().filter(|_| is_made));
+                Ok(is_made)
+            }
+            Shortcut::WithLookups(lookups, increment) => {
+                if !(host.transaction().may_escrow() && Switch::OtherIncrements.is_on()) {
+                    return Ok(false);
+                }
+                match Box::pin(lookups.parameters(host, parameters)).await? {
+                    Some(parameters) => Box::pin(increment.run(host, &parameters, outputs)).await,
+                    None => Ok(false),
                 }
             }
             Shortcut::Routed { scan, stamp, increments } => {
@@ -172,7 +223,7 @@ impl Shortcut {
                 let catalog = host.catalog_session().enter(host.transaction(), &locks).await?;
                 let is_current = catalog.stamp() == *stamp
                     || scan.of.partitions.iter().all(|all| all.is_current(*id, &catalog));
-                Ok(is_current && Box::pin(increment.run(host, parameters)).await?)
+                Ok(is_current && Box::pin(increment.run(host, parameters, outputs)).await?)
             }
             Shortcut::Insert { layout, values } => {
                 let _current = host.transaction().view().make_current();

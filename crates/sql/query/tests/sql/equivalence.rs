@@ -1,6 +1,9 @@
 //! A cheaper way to run a statement must give the same answer as the plain way.
 
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
+use tidepool_base::switches::Marks;
 use tidepool_txn::Increments;
 
 use crate::connection::{Connection, Database, block_on};
@@ -73,6 +76,70 @@ fn escrow_admits_only_what_a_lock_would() {
         }
     }
     assert!(escrowed > 500, "only {escrowed} updates were increments");
+}
+
+#[test]
+fn other_spellings_of_an_increment_do_what_a_lock_would() {
+    let (random, mut escrowed) = (&mut Rng::with_seed(3), BTreeMap::<_, u64>::new());
+    let amount = "{1|1|1|3|5|10|990|0.5|2.25|32760|9223372036854775800|NULL}";
+    let sum = format!(
+        "{{t.c + {amount}|COALESCE(t.c, {{0|7|NULL}}) {{+|-}} {amount}|COALESCE(t.c + {amount}, 4)\
+         |{{GREATEST|LEAST}}(t.c {{+|-}} {amount}, {{0|10|20.0|NULL}})\
+         |CASE WHEN t.c IS {{|NOT}} NULL THEN {{1|t.c + 1}} ELSE t.c + {amount} END\
+         |CASE WHEN {{now() IS NULL|now() IS NOT NULL|t.b|NOT t.b|t.c >= 10|t.c - 5 < 0|t.s = 'open'|t.d > 1 AND t.b}} \
+           THEN {{t.c - {amount}|t.c|0|t.d + 1}} {{|WHEN t.d = 5 THEN t.c + 2}} {{ELSE t.c + {amount}|ELSE t.c|}} END}}"
+    );
+    let (others, id) = ("{||, d = t.d + 1|, s = 'set'|, b = NULL}", "{1|1|2|2|3|4|5}");
+    let test = "{true|true|t.c >= 10|COALESCE(t.c, 0) < 15|t.s = 'open'|t.d = 5.0}";
+    let returning = "RETURNING {id|id, code|1, id + 1|s|b, d|t.d::text|n|c|id / 0}";
+    let row = format!("({id}, {{'a'|'b'|'c'|'d'|NULL}}, {amount}, 1)");
+    let spellings = [
+        format!("UPDATE t SET c = {sum}{others} WHERE id = {id} AND {test}"),
+        format!(
+            "UPDATE t SET c = t.c + 1{others} WHERE {{id = {id}|code = 'a'|code = 'b'}} AND {test} {returning}"
+        ),
+        format!(
+            "INSERT INTO t (id, code, c, d) VALUES {row}{{||, {row}}} ON CONFLICT ({{id|id|code}}) DO UPDATE \
+             SET c = {{{sum}|t.c + excluded.c|excluded.c + COALESCE(t.c, 0)}}{others} WHERE {test} {{||{returning}}}"
+        ),
+        format!(
+            "UPDATE t SET c = t.c + {{1|(SELECT {{n|n / 0|NULL::int}} FROM u WHERE id = {{1|1|2|3}})}} \
+             WHERE id = (SELECT {{n|n + 1}} FROM u WHERE id = {{1|1|1|2|3}} {{|AND n > 1}}) {{|{returning}}}"
+        ),
+    ];
+    for round in 0..120 {
+        let of = draw("{smallint|integer|bigint|numeric|numeric(5, 2)}", random);
+        let check = draw("{true|c >= 0|COALESCE(c, 0) <= 100|c >= d}", random);
+        let databases = [Database::new(), Database::new()];
+        let [mut locking, mut escrowing] = databases.each_ref().map(Database::connect);
+        locking.increments = Increments::Locked;
+        escrowing.increments = [Increments::Committing, Increments::Deferred][round % 2];
+        for connection in [&mut locking, &mut escrowing] {
+            connection.rows(&format!(
+                "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, c {of}, d int, s text, b bool, n numeric DEFAULT 1.0, CHECK ({check}))"
+            ));
+            connection.rows("INSERT INTO t VALUES (1, 'a', 10, 5, 'open', true), (2, 'b', 20, 8, NULL, false), (3, 'c', NULL, 1, 'shut', NULL)");
+            connection.rows("CREATE TABLE u (id int PRIMARY KEY, n int)");
+            connection.rows("INSERT INTO u VALUES (1, 0), (2, 2)");
+        }
+        for _ in 0..60 {
+            let spelling = random.usize(..spellings.len());
+            let sql = draw(&spellings[spelling], random);
+            let first = draw("UPDATE u SET n = {1|2|n + 0} WHERE id = 1", random);
+            let is_open = spelling == 3 || random.bool();
+            let [escrowed_outcome, locked_outcome] = [&mut escrowing, &mut locking].map(|it| {
+                ["BEGIN", &first].iter().filter(|_| is_open).for_each(|sql| _ = it.rows(sql));
+                let (marks, outcome) = (Marks::start(), outcome(it, &sql));
+                *escrowed.entry(spelling).or_default() += marks.count("statement_increments");
+                if is_open {
+                    it.rows(if outcome.contains('[') { "COMMIT" } else { "ROLLBACK" });
+                }
+                (outcome, it.rows("TABLE t"))
+            });
+            assert_eq!(escrowed_outcome, locked_outcome, "{of}, {check}: {sql}");
+        }
+    }
+    assert!(escrowed.values().all(|&count| count > 100), "too few were increments: {escrowed:?}");
 }
 
 #[test]

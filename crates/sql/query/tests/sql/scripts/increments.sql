@@ -40,6 +40,56 @@ ERROR 22003: numeric field overflow
 ERROR 23505: duplicate key value violates unique constraint "accounts_pkey"
 (requests: 3, in two runs)
 
+-- So are an upsert of a counter, COALESCE, a clamp, a CASE, and RETURNING of what the statement knows.
+> CREATE TABLE totals (id int PRIMARY KEY, code text UNIQUE, n numeric(9, 2), hits int, seen date, label text)
+> INSERT INTO totals VALUES (1, 'fees', 10, 0, NULL, 'Fees'), (2, 'empty', NULL, NULL, NULL, NULL)
+INSERT 2
+> INSERT INTO totals (id, n) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = totals.n + excluded.n RETURNING id \bind 1 2.5 \requests
+1
+INSERT 1
+(requests: 1)
+> INSERT INTO totals (id, code, n) VALUES (9, 'fees', 1) ON CONFLICT (code) DO UPDATE SET n = totals.n + excluded.n, seen = excluded.seen \requests
+INSERT 1
+(requests: 2)
+> UPDATE totals SET n = COALESCE(n, 0) + 1, hits = COALESCE(hits + 1, 1) WHERE id = 1 \requests
+UPDATE 1
+(requests: 1)
+> UPDATE totals SET n = GREATEST(n - 1, 0), hits = CASE WHEN hits IS NULL THEN 1 ELSE hits + 1 END WHERE id = 1 \requests
+UPDATE 1
+(requests: 1)
+> UPDATE totals SET n = CASE $1 WHEN 'debit' THEN n - $2 ELSE n + $2 END, hits = CASE WHEN $1 = 'debit' THEN hits + 1 ELSE hits END WHERE id = 1 \bind credit 3 \requests
+UPDATE 1
+(requests: 1)
+> UPDATE totals SET n = n + CASE WHEN $1 THEN 1 ELSE -1 END, seen = '2020-02-02' WHERE id = 1 RETURNING id, seen, 'done' \bind true \requests
+1 | 2020-02-02 | done
+UPDATE 1
+(requests: 1)
+> UPDATE totals SET n = COALESCE(n, 0) + 1 WHERE id = 2 \requests
+UPDATE 1
+(requests: 5, in two runs)
+> UPDATE totals SET n = n + 1 WHERE id = 1 RETURNING label \requests
+Fees
+UPDATE 1
+(requests: 2)
+> TABLE totals
+1 | fees | 18.50 | 2 | 2020-02-02 | Fees
+2 | empty | 1.00 | NULL | NULL | NULL
+> EXPLAIN (COSTS off) INSERT INTO totals (id, n) VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = totals.n + 1
+: Insert on totals
+:   Increment: eligible for escrow
+:   ->  Result
+> EXPLAIN (COSTS off) UPDATE totals SET n = n + 1 WHERE id = (SELECT rank FROM accounts WHERE id = 1)
+: Update on totals
+:   Increment: eligible for escrow
+:   ->  LockRows
+:         ->  Index Scan using totals_pkey on totals
+:               Key: = SubPlan 1()
+:               Filter: (totals.id = SubPlan 1())
+:               SubPlan 1
+:                 ->  Index Scan using accounts_pkey on accounts
+:                       Key: = 1
+:                       Filter: (accounts.id = 1)
+
 -- These are not increments: rounding, a result that is read, an indexed column, not a sum.
 > UPDATE accounts SET cash = cash + 0.005 WHERE id = 1 \requests
 UPDATE 1
