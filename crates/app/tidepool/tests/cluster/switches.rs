@@ -1,8 +1,20 @@
-//! The shortcuts' switches, as a benchmark uses them.
+//! The shortcuts' switches, as benchmarks and the comparisons with PostgreSQL use them.
 
+use tidepool_base::Shortcuts;
 use tidepool_testbed::{Cluster, fail, rows, succeed};
 
-use crate::TIDEPOOL;
+use crate::{TIDEPOOL, words};
+
+/// Clusters with no shortcut, with all under each kind of load, and with random subsets. All must give PostgreSQL's answers.
+/// `TIDEPOOL_SHORTCUTS=drawn=SEED` runs any other test with a subset.
+pub fn unusual_clusters(arguments: &str) -> impl Iterator<Item = Cluster> {
+    let drawn = (0..).map(Shortcuts::drawn).filter(|it| *it != Shortcuts::NONE).take(3);
+    let fixed = ["all=off", "seem_busy=on", "seem_crowded=on"].map(String::from);
+    fixed.into_iter().chain(drawn.map(|it| it.to_string())).map(move |shortcuts| {
+        println!("TIDEPOOL_SHORTCUTS={shortcuts}");
+        Cluster::start_in(&[("TIDEPOOL_SHORTCUTS", &shortcuts)], TIDEPOOL, &words(arguments))
+    })
+}
 
 #[test]
 fn a_switch_is_set_at_the_start_and_turned_on_running_nodes() {

@@ -19,6 +19,7 @@ use statements::{SCHEMA, Statements, TABLES};
 use tidepool_testbed::{Cluster, PASSWORD, Postgres, RawClient};
 
 use crate::start;
+use crate::switches::unusual_clusters;
 
 const TRANSACTIONS: usize = 6;
 const STEPS: usize = 25;
@@ -295,6 +296,14 @@ fn random_large_transactions_come_out_as_on_postgres() {
 #[test]
 fn so_do_those_in_which_workers_take_turns_with_their_leader() {
     play_all_seeds(true);
+}
+
+#[test]
+fn so_do_they_with_other_shortcuts() {
+    let postgres = Postgres::start();
+    for (seed, cluster) in (0..).zip(unusual_clusters("--nodes 3")) {
+        play(seed, seed % 2 == 1, &cluster, &postgres);
+    }
 }
 
 /// `TIDEPOOL_SEEDS`, such as `100..200`, asks for others.

@@ -20,6 +20,7 @@ use tidepool_testbed::{Cluster, PASSWORD, Postgres, RawClient, describe};
 use self::admissions::{Difference, admission_of_fewer_locks, is_documented};
 use self::grammar::{DEFINING, Grammar, NEXT_ROW, PIPELINE, PORTAL};
 use crate::start;
+use crate::switches::unusual_clusters;
 
 const STEPS: usize = 40;
 /// The client that only probes.
@@ -247,11 +248,23 @@ fn play(
 }
 
 fn play_all(grammar: Grammar, usual_count: u64) {
-    const THREADS: usize = 6;
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, count) =
         (number("TIDEPOOL_FIRST_SCHEDULE", 0), number("TIDEPOOL_SCHEDULES", usual_count));
-    let (postgres, cluster) = (&Postgres::start(), &start(&format!("--nodes {}", grammar.nodes())));
+    let cluster = start(&format!("--nodes {}", grammar.nodes()));
+    let played = play_some(grammar, first, count, &Postgres::start(), &cluster);
+    assert!(played > 0.5, "most schedules ended early");
+}
+
+/// Returns the share of their steps that were played.
+fn play_some(
+    grammar: Grammar,
+    first: u64,
+    count: u64,
+    postgres: &Postgres,
+    cluster: &Cluster,
+) -> f64 {
+    const THREADS: usize = 6;
     let outcomes: Vec<_> = std::thread::scope(|threads| {
         let share = |thread| {
             let seeds = (first..first + count).skip(thread).step_by(THREADS);
@@ -265,7 +278,7 @@ fn play_all(grammar: Grammar, usual_count: u64) {
     let alike: usize = outcomes.iter().flatten().sum();
     println!("{alike} steps came out alike");
     assert!(outcomes.iter().all(Result::is_ok), "the schedules above came out differently");
-    assert!(alike > count as usize * STEPS / 2, "most schedules ended early");
+    alike as f64 / (count as f64 * STEPS as f64)
 }
 
 #[test]
@@ -276,4 +289,17 @@ fn random_schedules_come_out_as_on_postgres() {
 #[test]
 fn random_schedules_hold_the_locks_that_postgres_does() {
     play_all(Grammar::Wide, 60);
+}
+
+#[test]
+fn random_schedules_come_out_alike_with_other_shortcuts() {
+    const COUNT: u64 = 6;
+    let (postgres, mut played) = (Postgres::start(), Vec::new());
+    for cluster in unusual_clusters("--nodes 4") {
+        for grammar in [Grammar::Basic, Grammar::Wide] {
+            let first = played.len() as u64 * COUNT;
+            played.push(play_some(grammar, first, COUNT, &postgres, &cluster));
+        }
+    }
+    assert!(played.iter().sum::<f64>() > played.len() as f64 / 2.0, "most schedules ended early");
 }
