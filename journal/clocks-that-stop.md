@@ -1,7 +1,7 @@
 # Clocks that stop with their machine
 
 **The problem.** A hypervisor may pause a machine together with its clocks. The node is evicted, resumes with up to 250 ms of its lease left, and
-[answers reads from its cache](../tests/known-issues/stalls/paused_machine_serves_stale_reads.py). Its writes are fenced.
+[answered reads from its cache](bugs/frozen-machine-served-stale-reads.md). Its writes are fenced.
 
 **No local fix is whole.** To such a node, a request that was sent after its eviction looks just like one that was sent a moment before the pause. So either it
 answers none before a message has gone out and come back, or it may answer that one wrongly.

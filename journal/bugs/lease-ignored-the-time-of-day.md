@@ -13,4 +13,4 @@ The supervisor and the voters don't look at the time of day, so a step neither e
 
 **Cost.** One more reading of a clock for each input. After a step forward, answers wait some 40 ms for a renewal. Through 55 steps of up to 19 years, both ways, two nodes under load gave no error, and the longest wait was 84 ms.
 
-**Not covered.** The time [until the time of day is set right](../clocks-that-stop.md), which is still a known issue.
+**Not covered.** The time until the time of day is set right, which [confirmations](../clocks-that-stop.md) cover.

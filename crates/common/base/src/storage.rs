@@ -65,6 +65,8 @@ pub enum StorageCommand {
     /// Has the stores keep so much space for the node's next entries, in place of what they kept before.
     /// One is in flight at a time. They keep it for [`SET_ASIDE_FOR`].
     SetAside { bytes: u64 },
+    /// Asks a quorum of the stores whether the node's own log is still unsealed. It waits for no disk.
+    Confirm,
     /// Entries of the node's own log below `before` are no longer needed. Not answered.
     Trim { before: LogIndex },
     /// Fences another incarnation, for its log and for all pages, and settles its log's end for
@@ -99,6 +101,8 @@ pub enum StorageEvent {
     SetAside {
         is_granted: bool,
     },
+    /// The log had not been sealed when [`StorageCommand::Confirm`] was given.
+    Confirmed,
     Sealed {
         log: Incarnation,
     },

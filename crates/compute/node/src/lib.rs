@@ -5,6 +5,7 @@
 //! for why commits are atomic and survive.
 
 mod config;
+mod confirmation;
 mod coordinator;
 mod crowds;
 mod encoding;
@@ -31,6 +32,7 @@ pub use tidepool_cache::{
 };
 
 pub use crate::config::Config;
+pub use crate::confirmation::Waiters;
 pub use crate::live::{LiveShard, Status};
 pub use crate::metrics::Metrics;
 pub use crate::shard::{Shard, ShardConfig, StorageRoute, Traffic};

@@ -3,7 +3,7 @@
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidepool_base::{Incarnation, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, TreeId};
 
 use crate::{Cost, EngineError, Reply, Request, RowKey, TableLock};
 
@@ -15,6 +15,13 @@ pub type SchemaVersion = u64;
 /// The most bytes of keys and rows that one commit may write.
 pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 
+/// When some input of a client came, by [`Engine::now`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrivals {
+    pub first: Moment,
+    pub last: Moment,
+}
+
 /// A compute node, as seen by one of its SQL threads.
 pub trait Engine {
     /// Costs no message. Fails only if the node is not serving.
@@ -24,6 +31,21 @@ pub trait Engine {
     /// still has all its locks and snapshots. If so, whatever was answered from the node's memory
     /// before the call was current. Costs no message. After [`EngineError::LEASE_LAPSED`], ask again.
     fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError>;
+
+    /// The node's clock, which may stand still.
+    fn now(&self) -> Moment {
+        Moment::ZERO
+    }
+
+    /// [`Self::vouch`] trusts the clock. This waits for proof that the node was a member after that input had come, and so
+    /// that what it vouched for was current. It costs a round trip, which all share, unless one has been made since.
+    fn poll_confirmation(
+        &self,
+        _arrivals: Arrivals,
+        _context: &mut Context<'_>,
+    ) -> Poll<Result<(), EngineError>> {
+        Poll::Ready(Ok(()))
+    }
 
     /// Starts a request. A transaction has one at a time, and must collect each reply.
     fn submit(&self, transaction: TransactionId, request: Request);

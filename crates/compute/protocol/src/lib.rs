@@ -15,7 +15,7 @@ mod request;
 mod schema;
 
 pub use dispenser::{Dispensed, Dispenser, Generation, SequenceCall, Values};
-pub use engine::{Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
+pub use engine::{Arrivals, Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
 pub use error::{EngineError, STOP_PATIENCE};
 pub use post::{POST_BELL, Post, Roster};
 pub use premise::Premise;

@@ -87,6 +87,18 @@ impl Engine for Critical {
         critical(|| self.0.vouch(transaction))
     }
 
+    fn now(&self) -> tidepool_base::Moment {
+        self.0.now()
+    }
+
+    fn poll_confirmation(
+        &self,
+        arrivals: crate::Arrivals,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), EngineError>> {
+        critical(|| self.0.poll_confirmation(arrivals, context))
+    }
+
     fn submit(&self, transaction: TransactionId, request: Request) {
         critical(|| self.0.submit(transaction, request))
     }

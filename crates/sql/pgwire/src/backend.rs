@@ -15,6 +15,7 @@ use tidepool_session::{
 use tidepool_txn::{EngineError, Interrupt};
 use tidepool_types::{Context, Encoding, Result, SqlError, Type, Value, sql_error};
 
+use crate::confirmation::withdrawal;
 use crate::socket::{KEPT_BUFFER_BYTES, Socket};
 
 /// A result is sent on, and its statement waits for the client, whenever this much has gathered.
@@ -125,14 +126,17 @@ impl Output {
                 self.0.backlog.set(self.1.to_vec());
             }
         }
-        let unsent = self.take_unsent();
-        let all = if unsent.is_empty() { frames } else { [unsent, frames].concat() };
+        match &mut *self.buffer.borrow_mut() {
+            buffer if buffer.is_empty() => *buffer = frames,
+            buffer => buffer.extend(frames),
+        }
+        let all = self.take_unsent().await?;
         let mut rest = Rest(self, &all);
         self.write(&mut rest.1, |_| true).await
     }
 
     async fn send_unless(&self, stops: fn(EngineError) -> bool) -> Result<()> {
-        let mut buffer = self.take_unsent();
+        let mut buffer = self.take_unsent().await?;
         let mut rest = &buffer[..];
         let sent = match buffer.len() > 4 * FULL_BYTES {
             true => Box::pin(self.write_much(&mut rest, stops)).await,
@@ -180,17 +184,30 @@ impl Output {
         }
     }
 
-    fn take_unsent(&self) -> Vec<u8> {
+    /// The one way to the socket. If it fails, the output is dropped and the connection must end.
+    async fn take_unsent(&self) -> Result<Vec<u8>> {
+        if let Some(confirmation) = self.socket.confirmation.get()
+            && !confirmation.lets_pass(&self.buffer.borrow())
+            && let Err(cause) = confirmation.wait().await
+        {
+            self.statement_start.set(0);
+            return Err(withdrawal(&self.buffer.take(), cause));
+        }
         self.statement_start.set(0);
         self.has_notice.set(false);
         let (backlog, buffer) = (self.backlog.take(), self.buffer.take());
-        if backlog.is_empty() { buffer } else { [backlog, buffer].concat() }
+        Ok(if backlog.is_empty() { buffer } else { [backlog, buffer].concat() })
     }
 
     /// Says why the connection ends, after all that is unsent, and closes it.
     pub async fn close_with(&self, error: &SqlError) {
         self.report_error("FATAL", error);
-        self.socket.close_with(&self.take_unsent()).await;
+        let mut last_words = self.take_unsent().await;
+        if let Err(withdrawal) = &last_words {
+            self.report_error("FATAL", withdrawal);
+            last_words = self.take_unsent().await;
+        }
+        self.socket.close_with(&last_words.unwrap_or_default()).await;
     }
 
     fn message<T>(&self, kind: u8, body: impl FnOnce(&mut Vec<u8>) -> T) -> T {

@@ -22,6 +22,7 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
+use crate::confirmation::is_withdrawal;
 use crate::frontend::{self, Arguments, Message, Sequel, Target};
 use crate::holder::Holder;
 use crate::server::SHUTTING_DOWN;
@@ -272,13 +273,14 @@ impl<'a> Connection<'a> {
         };
         self.owes_output = false;
         // A client that doesn't take its last answer is as idle as one that has.
+        self.output.socket.confirmation.get().inspect(|it| it.has_advisory_locks.set(self.session.has_advisory_locks()));
         let sending = self.output.send_answers(verified);
         let idle_limit = self.session.idle_limit().filter(|_| self.is_ready);
         let sent = match idle_limit.into_iter().chain(self.session.time_left()).min() {
             Some(limit) => Box::pin(timeout(limit, sending)).await.map_err(|_| None)?,
             None => sending.await,
         };
-        sent.map(|()| true).map_err(|_| None)
+        sent.map(|()| true).map_err(|error| is_withdrawal(&error).then_some(error))
     }
 
     /// Reports an error, or else goes back to the rerun point and returns true.

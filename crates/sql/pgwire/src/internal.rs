@@ -31,7 +31,9 @@ impl Worker {
         {
             return Ok(None);
         }
+        let confirmation = self.confirmation();
         let role = self.sessions.role_for_login(user).await?.filter(|role| role.can_login);
+        confirmation.wait().await?;
         let role = role.filter(|role| self.sessions.may_monitor(role));
         Ok(role.and_then(|role| self.server.verifier_of(&role)))
     }
@@ -58,7 +60,7 @@ impl Worker {
         settings: &[(&str, &str)],
         checked: Option<ObjectId>,
     ) -> Result<Vec<String>> {
-        let texts = Rc::<Texts>::default();
+        let (texts, confirmation) = (Rc::<Texts>::default(), self.confirmation());
         let settings = SETTINGS.iter().chain(settings);
         let settings =
             Vec::from_iter(settings.map(|&(name, value)| (name.to_owned(), value.to_owned())));
@@ -67,9 +69,13 @@ impl Worker {
             Session::start(&self.sessions, texts.clone(), identity, &settings).await?;
         Box::pin(session.upgrade_tables()).await;
         checked.into_iter().for_each(|table| session.take_owners_settings(table));
-        let script = session.script(sql).await?;
-        session.run(&script, 0).await?;
-        Ok(texts.0.take())
+        let running = async {
+            let script = session.script(sql).await?;
+            session.run(&script, 0).await
+        };
+        let outcome = running.await;
+        confirmation.wait().await?;
+        outcome.map(|_| texts.0.take())
     }
 }
 

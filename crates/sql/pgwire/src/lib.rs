@@ -4,6 +4,7 @@
 //! task that reads all the client has sent, runs it, and answers with one write.
 
 mod backend;
+mod confirmation;
 mod congestion;
 mod connection;
 mod door;

@@ -92,7 +92,7 @@ impl Login<'_> {
 
     async fn admit(&mut self, startup: Startup) -> Result<Session> {
         let Startup { version, user, database, settings, replicates } = startup;
-        let Worker { server, sessions } = self.worker;
+        let Worker { server, sessions, .. } = self.worker;
         if server.options.requires_tls_of(self.address.ip()) && !self.output.socket.is_encrypted() {
             let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
             return Err(error.with_hint("Connect with sslmode=require or stricter."));

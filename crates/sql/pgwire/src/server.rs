@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backend::Output;
+use crate::confirmation::Confirmation;
 use crate::connection::Connection;
 use crate::door::{Arrival, too_slow};
 use crate::internal::first_role;
@@ -281,6 +282,7 @@ pub(crate) const SHUTTING_DOWN: EngineError = EngineError::NotServing("it is shu
 pub struct Worker {
     pub(crate) server: Arc<Server>,
     pub(crate) sessions: Rc<ThreadSessions>,
+    engine: Rc<dyn Engine>,
 }
 
 impl Worker {
@@ -295,8 +297,8 @@ impl Worker {
     ) -> Rc<Worker> {
         let engine = Rc::new(Critical(engine));
         let sessions =
-            ThreadSessions::new(server.sessions.clone(), engine, catalog, views, courier);
-        Rc::new(Worker { server, sessions })
+            ThreadSessions::new(server.sessions.clone(), engine.clone(), catalog, views, courier);
+        Rc::new(Worker { server, sessions, engine })
     }
 
     /// Serves one client until either side ends the connection, all on this thread.
@@ -332,7 +334,7 @@ impl Worker {
     ) -> Option<impl Future<Output = ()> + use<'a>> {
         let Arrival { socket, mut input, startup_packet, address, place, deadline, .. } = arrival;
         let output = match socket.attach() {
-            Ok(socket) => Rc::new(Output::new(socket, self.server.sessions.clone())),
+            Ok(socket) => self.output_to(socket),
             Err(error) => {
                 tracing::warn!(%error, "could not take a client");
                 return None;
@@ -360,10 +362,19 @@ impl Worker {
         turnstile: Option<&dyn Turnstile>,
     ) {
         let input = Input::new(self.server.input_budget.clone());
-        let output =
-            Rc::new(Output::new(Socket::new(Stream::Right(stream)), self.server.sessions.clone()));
+        let output = self.output_to(Socket::new(Stream::Right(stream)));
         let session = Session::start(&self.sessions, output.clone(), first_role(seed), &[]).await;
         self.converse(session.map(Some), input, output, turnstile).await;
+    }
+
+    fn output_to(&self, socket: Socket) -> Rc<Output> {
+        socket.confirmation.get_or_init(|| self.confirmation());
+        Rc::new(Output::new(socket, self.server.sessions.clone()))
+    }
+
+    /// For a request that has just come.
+    pub(crate) fn confirmation(&self) -> Confirmation {
+        Confirmation::new(self.engine.clone())
     }
 
     fn converse<'a>(

@@ -1,6 +1,6 @@
 //! A client's socket, with or without TLS, and the buffer of what it has sent.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::future::poll_fn;
 use std::io::{self, Read, Write};
 use std::pin::Pin;
@@ -18,6 +18,8 @@ use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
+use crate::confirmation::Confirmation;
+
 /// What an idle connection keeps for each direction. Buffers grow when they must, and shrink back.
 pub const IDLE_BUFFER_BYTES: usize = 2 << 10;
 /// Buffers up to this size are worth keeping, since a client that needed one tends to again.
@@ -32,6 +34,8 @@ pub struct Socket {
     /// Another thread may hang up: see [`crate::Holder`].
     stream: Arc<Mutex<Stream>>,
     tls: RefCell<Option<Box<ServerConnection>>>,
+    /// From when a thread that runs SQL has it.
+    pub confirmation: OnceCell<Confirmation>,
 }
 
 pub struct DetachedSocket(std::net::TcpStream, Option<Box<ServerConnection>>);
@@ -39,13 +43,13 @@ pub struct DetachedSocket(std::net::TcpStream, Option<Box<ServerConnection>>);
 impl DetachedSocket {
     pub fn attach(self) -> io::Result<Socket> {
         let stream = Stream::Left(TcpStream::from_std(self.0)?);
-        Ok(Socket { stream: Arc::new(Mutex::new(stream)), tls: RefCell::new(self.1) })
+        Ok(Socket { tls: RefCell::new(self.1), ..Socket::new(stream) })
     }
 }
 
 impl Socket {
     pub fn new(stream: Stream) -> Socket {
-        Socket { stream: Arc::new(Mutex::new(stream)), tls: RefCell::new(None) }
+        Socket { stream: Arc::new(Mutex::new(stream)), tls: RefCell::new(None), confirmation: OnceCell::new() }
     }
 
     /// Takes it from this thread's event loop, for another's.
@@ -129,6 +133,7 @@ impl Socket {
                 }
             },
         };
+        self.confirmation.get().inspect(|it| it.note_input());
         Poll::Ready(if count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(count) })
     }
 

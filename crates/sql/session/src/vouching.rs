@@ -8,6 +8,8 @@
 //! Say a client locks a row, and its node is paused and evicted, and another node updates the row.
 //! The client's next SELECT finds the old row in its transaction's memory. It gets 57P03 instead.
 //!
+//! The lease trusts the clock. For one that has stood still, see `confirmation.rs` in `tidepool-pgwire`.
+//!
 //! Silence is an answer too, to a client that holds an advisory lock or listens. A [`Sentry`] ends it.
 
 use std::rc::Rc;
@@ -38,6 +40,10 @@ impl Session {
     /// advisory locks. If this fails, the connection must end.
     pub fn vouch_for_locks(&self) -> Result<()> {
         self.advisory.vouch()
+    }
+
+    pub fn has_advisory_locks(&self) -> bool {
+        self.advisory.holds_any()
     }
 
     /// [`Self::vouch`] for an answer from the catalog, which may be given outside any transaction.

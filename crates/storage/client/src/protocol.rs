@@ -180,6 +180,8 @@ pub enum Request {
     SetAside {
         bytes: u64,
     },
+    /// Asks only whether the caller is fenced, of a store that serves its log.
+    Confirm,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

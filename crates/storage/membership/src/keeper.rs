@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Epoch, Incarnation, Moment, StoreId, planted};
+use tidepool_base::{Epoch, Incarnation, MachineId, Moment, StoreId, planted};
 
 use crate::accusations::Accusations;
 use crate::appeals::Appeals;
@@ -55,6 +55,7 @@ pub struct LeaseReport {
 }
 
 pub struct Keeper {
+    machine: MachineId,
     state: State,
     grantor: Grantor,
     silences: Silences,
@@ -119,6 +120,7 @@ impl Keeper {
     /// A node that is silent for less than `tolerated_silence` is not evicted.
     pub fn new(me: StoreId, tolerated_silence: Duration) -> Keeper {
         Keeper {
+            machine: MachineId::UNKNOWN,
             state: State::default(),
             grantor: Grantor::new(me),
             silences: Silences::new(tolerated_silence),
@@ -131,6 +133,11 @@ impl Keeper {
             probation: Probation::default(),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// It then tells the nodes where it runs.
+    pub fn on_machine(self, machine: MachineId) -> Keeper {
+        Keeper { machine, ..self }
     }
 
     /// The state if all of this store's log were committed, and who would then vote. Call it after any
@@ -214,7 +221,10 @@ impl Keeper {
             return tracing::warn!("ignored a malformed lease request");
         };
         let is_ours = request.cluster == self.state.cluster;
-        self.audience.insert(caller, now);
+        if self.audience.insert(caller, now).is_none() && self.machine != MachineId::UNKNOWN {
+            let whereabouts = Response::Whereabouts { voter: self.grantor.me, machine: self.machine };
+            self.outputs.push_back(KeeperOutput::Send(caller, encode(&whereabouts)));
+        }
         let is_heeded = is_ours && self.leap.is_none();
         let is_behind = request.revision < self.state.revision || !is_ours;
         let news = is_behind.then(|| Response::State(self.state.clone()));

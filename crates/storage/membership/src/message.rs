@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
-use tidepool_base::{ClusterId, Epoch, Incarnation, StoreId};
+use tidepool_base::{ClusterId, Epoch, Incarnation, MachineId, StoreId};
 
 use crate::{Application, Electorate, Identity, Observations, State, Term};
 
@@ -72,6 +72,8 @@ pub(crate) enum Response {
     Appellants(Vec<Identity>),
     /// Answers an application from a node that has been flapping.
     Probation { time_left: Duration },
+    /// The first that a keeper says to each caller.
+    Whereabouts { voter: StoreId, machine: MachineId },
 }
 
 /// One voter's part of a lease.

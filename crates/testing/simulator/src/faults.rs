@@ -38,7 +38,7 @@ pub enum Fault {
     StallStorage,
     PowerLoss,
     ClockJump,
-    /// Stops a node's clock, which the design does not assume can happen. See `broken_clocks`.
+    /// Stops the clocks of a machine's nodes, which leases assume can't happen. See `broken_clocks`.
     FreezeClock,
     /// Only on the full stack.
     Store(StoreFault),
@@ -311,15 +311,50 @@ impl Saboteur {
     }
 
     async fn freeze_clock(&mut self, victim: usize) {
+        // SQL's answers are promised to be right only while one machine at a time is frozen.
+        let takes_turns = |world: &mut World| {
+            world.shape.sql.is_some() && std::mem::replace(&mut world.sql.is_machine_frozen, true)
+        };
+        if self.world.with(takes_turns) {
+            return;
+        }
+        let (is_paused, neighbours) = (self.random.percent(50), self.world.with(|world| {
+            let is_neighbour = |it: &usize| world.shape.machine_of(*it) == world.shape.machine_of(victim);
+            Vec::from_iter((0..world.nodes.len()).filter(is_neighbour))
+        }));
         let set_rate = |world: &mut World, rate| {
-            world.nodes[victim].clock.set_rate(world.timeline.now(), rate)
+            for &process in &neighbours {
+                world.nodes[process].clock.set_rate(world.timeline.now(), rate)
+            }
         };
         self.world.with(|world| set_rate(world, 0));
-        match self.random.percent(50) {
-            true => self.pause(victim, seconds(4)).await,
-            false => self.cut(victim, Reach::Everyone).await,
+        if is_paused {
+            self.world.with(|world| neighbours.iter().for_each(|&it| world.pause(Place::Node(it))));
+            self.last(seconds(4)).await;
+            self.world.with(|world| set_rate(world, Clock::EXACT));
+            self.wake_unawares(&neighbours).await;
+        } else {
+            self.cut(victim, Reach::Everyone).await;
+            self.world.with(|world| set_rate(world, Clock::EXACT));
         }
-        self.world.with(|world| set_rate(world, Clock::EXACT));
+        // No lease is longer.
+        self.world.sleep(millis(1100)).await;
+        self.world.with(|world| world.sql.is_machine_frozen = false);
+    }
+
+    /// They hear their clients and each other before the news of their eviction.
+    async fn wake_unawares(&mut self, nodes: &[usize]) {
+        let is_outside = |to| !matches!(to, Place::Node(it) if nodes.contains(&it));
+        let outward = nodes.iter().flat_map(|&node| self.routes_from(node, is_outside));
+        let routes = Vec::from_iter(outward.flat_map(|route| [route, route.reversed()]));
+        self.world.with(|world| {
+            routes.iter().for_each(|&route| world.network.cut(route));
+            nodes.iter().for_each(|&it| world.resume(Place::Node(it)));
+            world.start_rush();
+        });
+        let time = self.random.millis(0..=200);
+        self.world.sleep(time).await;
+        self.world.with(|world| routes.iter().for_each(|&route| world.mend(route, false)));
     }
 
     fn routes_from(&self, victim: usize, keep: impl Fn(Place) -> bool) -> Vec<Route> {

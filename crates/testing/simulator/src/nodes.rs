@@ -230,6 +230,10 @@ impl World {
                 wakers.for_each(|(_, thread)| thread.wake_by_ref());
                 self.schedule_woken_tasks();
             }
+            Output::Wake(session) => {
+                session.wake();
+                self.schedule_woken_tasks();
+            }
             Output::Ready(id) => {
                 if let Some(session) = self.sql.wakers.remove(&id) {
                     session.wake();

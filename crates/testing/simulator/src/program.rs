@@ -1,11 +1,13 @@
 //! What runs in a node's process, on either stack.
 
+use std::task::{Poll, Waker};
+
 use tidepool_base::control::Member;
 use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_membership::Death;
 use tidepool_node::LiveShard;
-use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{Arrivals, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::ideal::Renewal;
 use crate::network::{Packet, Place};
@@ -19,6 +21,8 @@ pub enum Output {
         frame: bytes::Bytes,
     },
     Ready(TransactionId),
+    /// A session that has waited for a confirmation.
+    Wake(Waker),
     /// What passes between the node and its quorum client. On the ideal stack, the simulator has
     /// to carry out the commands too.
     Command(Incarnation, StorageCommand),
@@ -62,6 +66,13 @@ pub trait Program {
         now: Moment,
         id: Option<TransactionId>,
     ) -> Result<(), EngineError>;
+    fn poll_confirmation(
+        &mut self,
+        thread: usize,
+        now: Moment,
+        arrivals: Arrivals,
+        waker: &Waker,
+    ) -> Poll<Result<(), EngineError>>;
     fn schema_holds(&mut self, thread: usize, premise: &tidepool_txn::SchemaPremise) -> bool;
 
     fn schema_version(&mut self, thread: usize) -> SchemaVersion;

@@ -58,8 +58,9 @@ pub struct Shape {
     pub(crate) comparison_interval: Duration,
     pub(crate) node: Config,
     pub(crate) quorum: tidepool_store_client::Config,
-    /// Clocks may stop, so reads may be stale. Writes are still checked.
+    /// Machines may be frozen with their clocks. An engine's replies may then be stale, but no answer to a SQL client is.
     pub(crate) broken_clocks: bool,
+    nodes_per_machine: usize,
     pub(crate) network: Latency,
     /// Whether nodes of the full stack send frames by way of a relay.
     pub(crate) relays: bool,
@@ -114,6 +115,10 @@ pub struct Workload {
 }
 
 impl Shape {
+    pub(crate) fn machine_of(&self, process: usize) -> tidepool_base::MachineId {
+        tidepool_base::MachineId((1 + process / self.nodes_per_machine) as u64)
+    }
+
     /// Naming a stack changes nothing else that the seed draws, except for the faults of stores.
     pub fn draw(seed: u64, stack: Option<Stack>) -> Shape {
         let random = &mut Random::new(seed);
@@ -160,6 +165,7 @@ impl Shape {
                 backlog_bytes: random.pick(&[16 << 10, 4 << 20]),
             },
             broken_clocks,
+            nodes_per_machine: Random::new(seed.rotate_left(16) ^ 9).pick(&[1, 1, 1, 2, 2, 100]),
             network,
             has_watchers: seed % 13 >= 10,
             relays: Random::new(seed.rotate_left(16) ^ 2).percent(50),

@@ -23,6 +23,17 @@ pub struct Background {
     errors: BufReader<ChildStderr>,
 }
 
+/// A paused process's threads go on until the one that got the signal has had a core.
+pub(crate) fn wait_until_paused(pid: impl std::fmt::Display) {
+    let is_running = |thread: std::fs::DirEntry| {
+        let status = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        status.rsplit_once(") ").is_some_and(|(_, state)| !state.starts_with('T'))
+    };
+    crate::eventually(&format!("process {pid} stands still"), || {
+        !std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(is_running)
+    });
+}
+
 impl Background {
     #[track_caller]
     pub fn start(command: &mut Command) -> Background {
@@ -40,6 +51,10 @@ impl Background {
 
     pub fn pause(&self) {
         self.signal("-STOP");
+    }
+
+    pub fn wait_until_paused(&self) {
+        wait_until_paused(self.child.id());
     }
 
     pub fn resume(&self) {

@@ -145,16 +145,8 @@ impl Cluster {
         self.signal(name, Signal::STOP);
     }
 
-    /// A paused process's threads go on until the one that got the signal has had a core.
     pub fn wait_until_paused(&self, name: &str) {
-        let pid = self.process(name).find().expect("it runs");
-        let is_running = |thread: std::fs::DirEntry| {
-            let status = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-            status.rsplit_once(") ").is_some_and(|(_, state)| !state.starts_with('T'))
-        };
-        eventually(&format!("{name} stands still"), || {
-            !std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(is_running)
-        });
+        crate::background::wait_until_paused(self.process(name).find().expect("it runs"));
     }
 
     pub fn resume(&self, name: &str) {

@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use tidepool_base::{Incarnation, Timestamp, TransactionId, TreeId};
-use tidepool_txn::{Cost, Engine, EngineError, Request, SchemaVersion, TableLock};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_txn::{Arrivals, Cost, Engine, EngineError, Request, SchemaVersion, TableLock};
 
 use super::admission::Admission;
 use super::hub::{Answer, Hub};
@@ -22,6 +22,21 @@ impl Engine for LocalEngine {
 
     fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
         self.hub.input(|core, now| core.shard.vouch(now, transaction))
+    }
+
+    fn now(&self) -> Moment {
+        tidepool_net::now()
+    }
+
+    fn poll_confirmation(
+        &self,
+        arrivals: Arrivals,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), EngineError>> {
+        if self.hub.core.lock().shard.is_confirmed(arrivals) {
+            return Poll::Ready(Ok(()));
+        }
+        self.hub.input(|core, now| core.shard.poll_confirmation(now, arrivals, context.waker()))
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {

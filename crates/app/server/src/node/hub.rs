@@ -126,7 +126,9 @@ impl Core {
             tidepool_txn::POST_BELL => self.post_waker.take(),
             _ => self.waiters.get_mut(&transaction)?.waker.take(),
         };
-        ready.filter_map(waker_of).collect()
+        let mut wakers = Wakers::from_iter(ready.filter_map(waker_of));
+        wakers.extend(std::iter::from_fn(|| self.shard.poll_confirmed()));
+        wakers
     }
 }
 
@@ -138,6 +140,7 @@ impl Shared {
     ) -> Shared {
         let mut switch = Switch::new(shards);
         switch.time_of_day.clock = Some(tidepool_pgwire::read_clock);
+        switch.confirmations.machine = tidepool_net::this_machine();
         let switch = Arc::new(switch);
         let bells = std::iter::repeat_with(Bell::default).take(shards).collect();
         Shared { outbox: Outbox::new(switch.clone(), relaying), switch, bells, reports }

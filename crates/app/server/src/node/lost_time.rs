@@ -2,7 +2,7 @@
 //!
 //! Its time of day is then set forward, by the hypervisor or by NTP. Slewing moves both clocks alike, so only such a step
 //! changes their difference. An operator's step looks the same, and costs the wait for one renewal. A step back costs nothing.
-//! `journal/clocks-that-stop.md` says what this leaves open.
+//! `journal/clocks-that-stop.md` says what this adds to confirmations.
 
 use rustix::time::{ClockId, clock_gettime};
 use tidepool_base::Moment;

@@ -117,6 +117,8 @@ impl Supervision {
         process.options.cluster.book().learn(&supervisor.cluster().map());
         process.secret.require_format(supervisor.cluster().format());
         process.clients.set_demoted(supervisor.is_demoted(now()));
+        let confirmations = &process.shared.switch.confirmations;
+        confirmations.note_voters(supervisor.shares_machine_with_voters(confirmations.machine));
         if has_notices {
             if let Some(me) = supervisor.incarnation() {
                 process.clients.sessions().set_incarnation(me);

@@ -374,12 +374,21 @@ fn a_last_member_that_no_one_reaches_gives_way_to_two_nodes() {
 
 /// Restarts a node with a relay on its way to each store.
 pub fn behind_relays(cluster: &Cluster, name: &str) -> ([Relay; 3], Background) {
+    behind_relays_with(cluster, name, |_| {})
+}
+
+pub fn behind_relays_with(
+    cluster: &Cluster,
+    name: &str,
+    prepare: impl FnOnce(&mut Command),
+) -> ([Relay; 3], Background) {
     let mut node = cluster.process(name);
     let relays = STORES.map(|store| Relay::to(&cluster.process(store).listen));
     let stores = node.argv.iter().position(|argument| argument == "--stores").unwrap() + 1;
     node.argv[stores] = relays.each_ref().map(Relay::address).join(",");
     cluster.terminate(name);
     let mut command = Command::new(TIDEPOOL);
+    prepare(&mut command);
     let running = Background::start(command.args(&node.argv[1..]).args(["--log", "error"]));
     eventually("it is ready", || node.is_ready());
     (relays, running)

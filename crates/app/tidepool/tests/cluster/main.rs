@@ -35,6 +35,7 @@ mod encryption;
 mod feed;
 mod followers;
 mod full_disks;
+mod frozen_machines;
 mod gaps;
 mod generated_transactions;
 mod greedy_clients;

@@ -4,6 +4,7 @@
 //! messages come and go through its node's [`Switch`]. Whoever drives it feeds it all the input there is,
 //! calls [`LiveShard::flush`], and carries out what the `poll_` methods return.
 
+mod confirming;
 mod requests;
 mod status;
 
@@ -46,6 +47,8 @@ pub struct LiveShard {
     /// Kept for its memory.
     mail: Mail,
     trees_made: u64,
+    /// Some answer has begun to wait for one since the last flush.
+    seeks_confirmation: bool,
 }
 
 impl LiveShard {
@@ -78,6 +81,7 @@ impl LiveShard {
             inbox: Vec::new(),
             mail: Mail::default(),
             trees_made: 0,
+            seeks_confirmation: false,
         }
     }
 
@@ -176,6 +180,9 @@ impl LiveShard {
                 transactions.with(verdict.follower, |it| it.handle_verdict(shard, verdict))
             }
             Message::Logged { transaction, timestamp } => {
+                // So that a commit is acknowledged whatever becomes of the node.
+                let asked_at = transactions.get(transaction).filter(|it| it.is_forwarded()).and_then(|it| it.asked_at);
+                shard.outbox.messages.confirm(asked_at.unwrap_or_default());
                 transactions.with(transaction, |it| it.handle_logged(shard, timestamp))
             }
             Message::Declined { transaction, draw, is_doomed } => {
@@ -256,6 +263,7 @@ impl LiveShard {
                 shard.log.space.handle_answer(is_granted);
                 transactions.unpark(shard);
             }
+            StorageEvent::Confirmed => self.handle_confirmation_by_stores(),
             StorageEvent::Sealed { log } => {
                 recovery.replay.handle_sealed(log);
                 recovery.take_next_steps(shard, transactions);
@@ -278,7 +286,8 @@ impl LiveShard {
     fn handle_durable(&mut self, end: LogIndex) {
         let shard = &mut self.services;
         let was_hesitant = shard.is_log_hesitant();
-        while let Some(records) = shard.log.take_durable(end) {
+        while let Some((sent, records)) = shard.log.take_durable(end) {
+            shard.outbox.messages.confirm(sent);
             // They have lain untouched for a whole sync.
             for record in records.iter().take(2 * WARMING_BATCH) {
                 if let Appended::Own(number) = record {
@@ -315,6 +324,7 @@ impl LiveShard {
                     self.reporter.holds.outlast_lapse(now, shard.standing.lease_until);
                 }
                 shard.standing.lease_until = shard.standing.lease_until.max(until);
+                shard.outbox.messages.switch.confirmations.extend_lease(until);
                 self.transactions.offer_unvouched_replies(shard);
                 self.transactions.unpark(shard);
             }
@@ -330,6 +340,7 @@ impl LiveShard {
         self.services.advance(now);
         let standing = &mut self.services.standing;
         standing.lease_until = standing.lease_until.min(now);
+        self.switch().confirmations.end_lease(now);
     }
 
     /// While the stores are full, only what drops a tree commits.
@@ -375,6 +386,8 @@ impl LiveShard {
             self.enter(view);
         }
         self.continue_leaving();
+        // The peer that was to be asked may have gone.
+        self.seeks_confirmation = true;
         self.flush(now);
         let outbox = &mut self.services.outbox;
         for peer in outbox.messages.switch.tick(now) {
@@ -424,6 +437,7 @@ impl LiveShard {
     pub fn wants_flush(&self) -> bool {
         let Services { outbox, stamps, standing, log, cache, .. } = &self.services;
         outbox.messages.wants_flush()
+            || self.seeks_confirmation
             || outbox.messages.mailbox().has_mail()
             || stamps.has_unsent() && standing.is_open()
             || log.can_append()
@@ -467,6 +481,7 @@ impl LiveShard {
             |number| self.transactions.get(number).is_some_and(|it| it.has_unlogged_commit());
         outbox.storage.extend(log.space.take_command(now, is_unlogged));
         outbox.messages.flush(now);
+        self.ask_for_confirmation(now);
     }
 
     /// The shards of this node that it has given mail.

@@ -18,10 +18,12 @@ use rustc_hash::FxHashSet;
 use tidepool_base::control::{ControlEvent, View};
 use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, StoreId, TransactionId, planted};
+use tidepool_membership::timing::LEASE;
 use tidepool_protocol::{EngineError, Pushdown, Reply, SchemaVersion};
 use tidepool_store_client::{Heard, Lane, QuorumClient, RangeSet, Sounding, StoreMap};
 
 use crate::config::Config;
+use crate::confirmation::Waiters;
 use crate::live::LiveShard;
 use crate::metrics::Metrics;
 use crate::supervisor::{Notice, Report};
@@ -78,6 +80,7 @@ pub struct Shard {
     last_replies: BTreeMap<TransactionId, Result<Reply, EngineError>>,
     ready: VecDeque<TransactionId>,
     addressee: post::Addressee,
+    unconfirmed: Waiters,
     final_metrics: Option<Metrics>,
     traffic: Option<VecDeque<Traffic>>,
 }
@@ -120,6 +123,7 @@ impl Shard {
             last_replies: BTreeMap::new(),
             ready: VecDeque::new(),
             addressee: post::Addressee::default(),
+            unconfirmed: Waiters::default(),
             final_metrics: None,
             traffic: None,
         }
@@ -182,6 +186,11 @@ impl Shard {
             }
             (Notice::Control(ControlEvent::Lease { until }), _)
                 if until <= self.void_leases_until => {}
+            (Notice::Control(event @ ControlEvent::Lease { until }), Some(life)) => {
+                let sent = until.as_nanos().saturating_sub(LEASE.as_nanos() as u64);
+                life.live.handle_renewal(Moment::from_nanos(sent));
+                life.live.handle_control(now, event);
+            }
             (Notice::Control(event), Some(life)) => life.live.handle_control(now, event),
             (Notice::LogsInUse(logs), Some(life)) if self.index == 0 => {
                 life.delete_retired_logs(now, logs);
@@ -196,7 +205,7 @@ impl Shard {
 
     /// The clock may have stood still at some time up to `now`, so only a later renewal makes a lease.
     pub fn handle_lost_time(&mut self, now: Moment) {
-        self.void_leases_until = now + tidepool_membership::timing::LEASE;
+        self.void_leases_until = now + LEASE;
         self.life.iter_mut().for_each(|life| life.live.end_lease(now));
     }
 
@@ -374,6 +383,7 @@ impl Shard {
         self.report_reach(now);
         self.holds = live.bequeath_holds(now);
         live.abandon();
+        self.unconfirmed.end_life(&live, now);
         for transaction in BTreeSet::from_iter(asking) {
             let reply = live.take_reply(now, transaction).expect("abandoning answers all requests");
             self.give_last_reply(transaction, reply);

@@ -4,11 +4,12 @@
 //! gave when it was abandoned, which alone knew whether a commit may have happened. All that it
 //! asks after that is refused.
 
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tidepool_base::{Moment, Timestamp, TransactionId, TreeId};
 use tidepool_protocol::{
-    Commit, Cost, EngineError, Reply, Request, SchemaPremise, SchemaVersion, TableLock,
+    Arrivals, Commit, Cost, EngineError, Reply, Request, SchemaPremise, SchemaVersion, TableLock,
 };
 
 use super::{Life, Shard};
@@ -27,6 +28,25 @@ impl Shard {
             true => live.vouch(now, id),
             false => Err(EVICTED),
         }
+    }
+
+    /// Whether [`Self::poll_confirmation`] would succeed at once. It needs no reading of the clock.
+    pub fn is_confirmed(&self, arrivals: Arrivals) -> bool {
+        self.unconfirmed.judge(self.live(), arrivals) == Some(Ok(()))
+    }
+
+    pub fn poll_confirmation(
+        &mut self,
+        now: Moment,
+        arrivals: Arrivals,
+        waker: &Waker,
+    ) -> Poll<Result<(), EngineError>> {
+        self.unconfirmed.poll(self.life.as_mut().map(|life| &mut life.live), now, arrivals, waker)
+    }
+
+    /// For an answer that need wait for its confirmation no longer. It may have news after any call.
+    pub fn poll_confirmed(&mut self) -> Option<Waker> {
+        self.unconfirmed.poll_woken(self.life.as_ref().map(|life| &life.live))
     }
 
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, mut request: Request) {

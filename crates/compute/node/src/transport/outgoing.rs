@@ -80,7 +80,23 @@ impl Outgoing {
     }
 
     pub fn mailbox(&self) -> &Mailbox {
-        self.switch.mailbox((self.me.0 - self.node.0) as usize)
+        self.switch.mailbox(self.index())
+    }
+
+    pub fn index(&self) -> usize {
+        (self.me.0 - self.node.0) as usize
+    }
+
+    /// See [`crate::confirmation::Confirmations::confirm`]. The siblings are told at the end of the round.
+    pub fn confirm(&mut self, sent: Moment) {
+        let mut posted = Posted::default();
+        self.switch.confirmations.confirm(sent, &mut posted);
+        for (index, kind) in posted.0 {
+            if index != self.index() {
+                self.posted.note(index, kind);
+                self.has_urgent = true;
+            }
+        }
     }
 
     pub fn enter(&mut self, view: &View, now: Moment) {

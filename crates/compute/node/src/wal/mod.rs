@@ -229,9 +229,9 @@ impl Log {
         self.end() - self.in_flight.len() as u64
     }
 
-    /// The transactions of the next entry below `end` that was not known to be durable.
-    pub fn take_durable(&mut self, end: LogIndex) -> Option<Vec<Appended>> {
-        (self.durable_end() < end).then(|| self.in_flight.pop_front().expect("it was appended").1)
+    /// The next entry below `end` that was not known to be durable: when it was appended, and its transactions.
+    pub fn take_durable(&mut self, end: LogIndex) -> Option<(Moment, Vec<Appended>)> {
+        (self.durable_end() < end).then(|| self.in_flight.pop_front().expect("it was appended"))
     }
 
     pub fn waiting_since(&self) -> Option<Moment> {

@@ -152,6 +152,9 @@ impl Notice {
             self.done.set(seat, true);
         }
         match self.done.count() >= context.quorum {
+            true if self.request == Request::Confirm => {
+                Step::Finish(Conclusion::Event(StorageEvent::Confirmed))
+            }
             true => Step::Finish(Conclusion::Silent),
             false => Step::Wait,
         }

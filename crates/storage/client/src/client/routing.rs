@@ -39,6 +39,9 @@ impl QuorumClient {
                 let setting = Operation::SetAside(SettingAside::new(bytes));
                 self.start(Lane::Log, Lot::of_log(self.me), setting);
             }
+            StorageCommand::Confirm => {
+                self.start(Lane::Log, Lot::of_log(self.me), Notice::operation(Request::Confirm));
+            }
             StorageCommand::Trim { before } => {
                 if let Some(request) = self.own_log.trim(before) {
                     self.send_to_own_log(request);

@@ -2,7 +2,7 @@
 //!
 //! Requests take effect in memory at once. A frame that the replica makes is held back until all
 //! that was appended before it is synced, so no one hears of anything that a crash could undo. Only
-//! a reply that tells of nothing but synced pages goes at once.
+//! a reply that tells of nothing but synced pages and fences goes at once.
 //!
 //! All of its slices share the journal, the index, the fences and each sync. Boots and catching up are
 //! for each slice alone: see [`share`].
@@ -367,7 +367,9 @@ impl Replica {
         let can_wait = requests().all(|request| matches!(request, Request::WritePage { .. }));
         let is_settled = !can_wait
             && self.is_writable()
-            && requests().all(|request| self.contents.is_settled(&mut self.journal, request));
+            && requests().all(|request| {
+                *request == Request::Confirm || self.contents.is_settled(&mut self.journal, request)
+            });
         let failures = self.journal.counters.checksum_failures;
 
         let callers_version = call.map.version;
@@ -433,6 +435,7 @@ impl Replica {
                             bytes < AMPLE_ROOM && self.journal.set_aside(self.now, node, bytes);
                         Some(if is_granted { Response::Done } else { Response::NoSpace })
                     }
+                    Request::Confirm => Some(Response::Done),
                     _ => self.contents.serve(&mut self.journal, node, request, has_room),
                 };
                 if let Some(response) = response {
@@ -462,7 +465,7 @@ impl Replica {
     fn stage_for(&self, node: Incarnation, request: &Request) -> Stage {
         let slice = match *request {
             _ if self.shares.len() == 1 => 0,
-            Request::Append { .. } | Request::Trim { .. } | Request::SetAside { .. } => {
+            Request::Append { .. } | Request::Trim { .. } | Request::SetAside { .. } | Request::Confirm => {
                 self.map.slice_of_log(node)
             }
             Request::Promise { log, .. }

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use tidepool_base::{Incarnation, Moment, StoreId, Timestamp, TransactionId, TreeId};
@@ -11,7 +12,7 @@ use tidepool_node::{
     Frame, Identity, LiveShard, Notice, Observations, Posted, Shard, ShardConfig, StorageRoute,
     Supervisor, Switch, Traffic, ends_of,
 };
-use tidepool_txn::{EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{Arrivals, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::network::{Packet, Place};
 use crate::program::{ANY_THREAD, Output, Program};
@@ -56,7 +57,9 @@ impl FullNode {
         let shards = random.between(1..=shape.most_threads) as u16;
         let name = Place::Node(process).to_string();
         let config = ShardConfig { node: shape.node.clone(), storage: shape.quorum };
-        let switch = Arc::new(Switch::new(shards.into()));
+        let mut switch = Switch::new(shards.into());
+        switch.confirmations.machine = shape.machine_of(process);
+        let switch = Arc::new(switch);
         let thread = |index| {
             let mut shard =
                 Shard::new(config.clone(), index, switch.clone(), Box::new(shape.pushdown()));
@@ -195,7 +198,8 @@ impl FullNode {
         }
         let Some((StorageRoute { caller: node, store, lane }, frame)) = shard.poll_storage_frame()
         else {
-            return shard.poll_ready().map(Output::Ready);
+            let ready = shard.poll_ready().map(Output::Ready);
+            return ready.or_else(|| shard.poll_confirmed().map(Output::Wake));
         };
         Some(Output::Send(Place::Store(store.0.into()), Packet::Storage { node, lane, frame }))
     }
@@ -273,6 +277,16 @@ impl Program for FullNode {
         id: Option<TransactionId>,
     ) -> Result<(), EngineError> {
         self.shard_on(thread).vouch(now, id)
+    }
+
+    fn poll_confirmation(
+        &mut self,
+        thread: usize,
+        now: Moment,
+        arrivals: Arrivals,
+        waker: &Waker,
+    ) -> Poll<Result<(), EngineError>> {
+        self.shard_on(thread).poll_confirmation(now, arrivals, waker)
     }
 
     fn schema_holds(&mut self, thread: usize, premise: &tidepool_txn::SchemaPremise) -> bool {

@@ -10,7 +10,7 @@ use super::{Answer, Caller, IdealEvent, route_from};
 use crate::time::{Time, millis};
 use crate::world::{Event, World};
 
-const LEASE: Duration = millis(1000);
+pub(super) const LEASE: Duration = millis(1000);
 /// The lease, and slack for clocks that drift.
 const SILENCE_BEFORE_EVICTION: Duration = millis(1150);
 const COMPLAINTS_ARE_HEARD_FOR: Duration = millis(400);

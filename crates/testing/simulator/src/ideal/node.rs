@@ -1,14 +1,17 @@
 //! A node's process on the ideal stack: one incarnation after another, and their renewals.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::StorageEvent;
-use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
-use tidepool_node::{Config, Frame, LiveShard, Posted};
-use tidepool_txn::{EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
+use tidepool_base::{Incarnation, MachineId, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_node::{Config, Frame, LiveShard, Posted, Switch, Waiters};
+use tidepool_txn::{Arrivals, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
 
+use super::control::LEASE;
 use super::{Answer, Renewal};
 use crate::network::Packet;
 use crate::program::{Output, Program};
@@ -23,6 +26,8 @@ pub struct IdealNode {
     config: Config,
     pushdown: fn() -> Box<dyn Pushdown>,
     process: usize,
+    machine: MachineId,
+    unconfirmed: Waiters,
     attempt: u64,
     node: Option<LiveShard>,
     /// Kept so that their clients can collect their replies.
@@ -42,6 +47,8 @@ impl IdealNode {
             config: shape.node.clone(),
             pushdown: shape.pushdown(),
             process,
+            machine: shape.machine_of(process),
+            unconfirmed: Waiters::default(),
             attempt: seed,
             node: None,
             abandoned: BTreeMap::new(),
@@ -66,13 +73,17 @@ impl IdealNode {
     fn handle_answer(&mut self, now: Moment, to: Incarnation, answer: Answer) {
         match (answer, self.node.as_mut().filter(|node| node.incarnation() == to)) {
             (Answer::Joined { attempt }, None) if attempt == self.attempt => {
-                self.node = Some(LiveShard::new(self.config.clone(), to, (self.pushdown)(), now));
+                let (config, mut switch) = (self.config.clone(), Switch::new(1));
+                switch.confirmations.machine = self.machine;
+                let pushdown = (self.pushdown)();
+                self.node = Some(LiveShard::of_node(config, Arc::new(switch), to, 0, pushdown, now));
             }
             (
                 Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),
                 Some(node),
             ) => {
                 node.abandon();
+                self.unconfirmed.end_life(node, now);
                 self.outputs.extend(std::iter::from_fn(|| node.poll_ready()).map(Output::Ready));
                 self.abandoned.extend(self.node.take().map(|node| (to, node)));
                 self.wishes.clear();
@@ -86,6 +97,9 @@ impl IdealNode {
                 if let ControlEvent::LogsRetired { logs } = &event {
                     self.wishes
                         .retain(|wish| *wish != ControlCommand::RetireLogs { logs: logs.clone() });
+                }
+                if let ControlEvent::Lease { until } = event {
+                    node.handle_renewal(Moment::ZERO + (until - (Moment::ZERO + LEASE)));
                 }
                 node.handle_control(now, event);
             }
@@ -135,7 +149,8 @@ impl Program for IdealNode {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().or_else(|| {
+        let confirmed = || self.unconfirmed.poll_woken(self.node.as_ref()).map(Output::Wake);
+        self.outputs.pop_front().or_else(confirmed).or_else(|| {
             let node = self.node.as_mut()?;
             let from = node.incarnation();
             (node.poll_storage().map(|command| Output::Command(from, command)))
@@ -179,6 +194,16 @@ impl Program for IdealNode {
             Some(node) if id.is_none_or(|id| id.node == node.incarnation()) => node.vouch(now, id),
             _ => Err(NO_NODE),
         }
+    }
+
+    fn poll_confirmation(
+        &mut self,
+        _: usize,
+        now: Moment,
+        arrivals: Arrivals,
+        waker: &Waker,
+    ) -> Poll<Result<(), EngineError>> {
+        self.unconfirmed.poll(self.node.as_mut(), now, arrivals, waker)
     }
 
     fn schema_holds(&mut self, _: usize, premise: &tidepool_txn::SchemaPremise) -> bool {

@@ -142,6 +142,7 @@ impl World {
                 self.seal(log);
                 return Some(StorageEvent::Sealed { log });
             }
+            StorageCommand::Confirm => return Some(StorageEvent::Confirmed),
             StorageCommand::SetAside { .. } => {
                 return Some(StorageEvent::SetAside { is_granted: true });
             }

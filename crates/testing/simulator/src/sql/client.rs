@@ -267,9 +267,8 @@ impl Client {
         rows.first().map(|row| row[0]).ok_or(Failure::Lost)
     }
 
-    /// For what a read must show. A node whose clock has stopped may serve anything stale.
     pub(super) fn require(&self, holds: bool, rule: &'static str, detail: impl FnOnce() -> String) {
-        if !holds && !self.world.with(|world| world.shape.broken_clocks) {
+        if !holds {
             self.accuse(rule, detail());
         }
     }

@@ -4,7 +4,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, TreeId};
-use tidepool_txn::{Cost, Engine, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{Arrivals, Cost, Engine, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
 
 use crate::history::Brief;
 use crate::program::Program;
@@ -37,6 +37,20 @@ impl Engine for SimulatedEngine {
 
     fn vouch(&self, id: Option<TransactionId>) -> Result<(), EngineError> {
         self.call(|node, now| node.vouch(self.thread, now, id)).unwrap_or(Err(DEAD))
+    }
+
+    fn now(&self) -> Moment {
+        self.world.with(|world| world.nodes[self.process].clock.read(world.timeline.now()))
+    }
+
+    fn poll_confirmation(
+        &self,
+        arrivals: Arrivals,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), EngineError>> {
+        let waker = context.waker();
+        let progress = self.call(|node, now| node.poll_confirmation(self.thread, now, arrivals, waker));
+        progress.unwrap_or(Poll::Pending)
     }
 
     fn submit(&self, id: TransactionId, request: Request) {

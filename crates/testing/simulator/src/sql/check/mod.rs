@@ -24,14 +24,10 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
     require!(on_call > 0, "serializable", Time::ZERO, "no doctor is on call");
     queue::check_each_sent_once(history, tables)?;
     let ledger = ledger::Ledger::new(history, tables, workload)?;
-    // A node whose clock is broken may serve stale reads. No write's safety depends on a clock.
-    if !shape.broken_clocks {
-        ledger.check_sightings()?;
-        ledger.check_refusals()?;
-        ledger.check_sequences()?;
-        queue::check_none_passed_over(history)?;
-    }
-    Ok(())
+    ledger.check_sightings()?;
+    ledger.check_refusals()?;
+    ledger.check_sequences()?;
+    queue::check_none_passed_over(history)
 }
 
 /// "Committed" is there whole, "retry" is not there at all, and "unknown" is one or the other.

@@ -1,0 +1,103 @@
+//! A node that is frozen with all its clocks, as a hypervisor may do, wakes with some of its lease left.
+//!
+//! `lost_time.c` takes the time from its clocks. Relays keep the news of its eviction from it, so that nothing races.
+#![cfg(target_arch = "x86_64")]
+
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use tidepool_testbed::{Cluster, RawClient, describe, eventually, postgres, rows, succeed};
+
+use crate::control::behind_relays_with;
+use crate::greedy_clients::raw;
+use crate::start;
+
+const SCHEMA: &str = "
+    CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0), (2, 0), (3, 0);
+    CREATE TABLE rates AS SELECT 1 AS rate; CREATE TABLE held (id int PRIMARY KEY, n int); INSERT INTO held VALUES (1, 0);
+    CREATE USER app PASSWORD 'old'; GRANT SELECT ON rates TO app";
+
+/// It makes every answer below wrong.
+const CHANGE: &str = "
+    UPDATE account SET balance = 1 WHERE id = 1; DELETE FROM account WHERE id = 2; INSERT INTO account VALUES (4, 0);
+    UPDATE held SET n = 1; CREATE TABLE later (); REVOKE SELECT ON rates FROM app; ALTER USER app PASSWORD 'new'";
+
+/// What each client does beforehand, and what it asks of the node that has woken.
+const QUESTIONS: [(&str, &str); 9] = [
+    ("", "SELECT balance FROM account WHERE id = 1"),
+    ("", "SELECT balance FROM account WHERE id = 4"),
+    ("", "SELECT sum(balance) FROM account"),
+    ("", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM account WHERE id = 1; COMMIT"),
+    ("", "INSERT INTO account VALUES (2, 0)"),
+    ("", "SELECT FROM later"),
+    ("SET ROLE app", "SELECT rate FROM rates"),
+    ("BEGIN; SELECT FROM held WHERE id = 1 FOR UPDATE", "SELECT n FROM held WHERE id = 1"),
+    ("SELECT pg_advisory_lock(1)", ""),
+];
+
+/// The first thing that the client is told, but for a BEGIN.
+fn first_answer(client: &mut RawClient) -> String {
+    loop {
+        match client.receive() {
+            None => return "hung up".to_owned(),
+            Some((b'Z', _)) => return "ready".to_owned(),
+            Some(message) if let Some(line) = describe(&message).filter(|it| it != "BEGIN") => return line,
+            Some(_) => {}
+        }
+    }
+}
+
+fn assert_it_wakes_to_answer_nothing(cluster: &Cluster, start_another: impl FnOnce()) {
+    let (library, lost_time) = (cluster.scratch().join("lost.so"), cluster.scratch().join("lost"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/lost_time.c");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    std::fs::write(&lost_time, [0; 16]).unwrap();
+    let (relays, node) = behind_relays_with(cluster, "node0", |command| {
+        command.env("LD_PRELOAD", &library).env("LOST_TIME", &lost_time);
+    });
+    rows(&mut cluster.connect(0), SCHEMA);
+    let mut clients = QUESTIONS.map(|(preparation, question)| {
+        let mut client = raw(cluster, 0);
+        client.query(preparation).lines();
+        // It then has the pages, or copies of them.
+        (0..50).for_each(|_| drop(client.query(question).lines()));
+        client
+    });
+
+    node.pause();
+    node.wait_until_paused();
+    let frozen = Instant::now();
+    relays.iter().for_each(|relay| relay.set_delay(Duration::from_secs(600)));
+    start_another();
+    let change = || cluster.config(1).connect(postgres::NoTls)?.batch_execute(CHANGE);
+    eventually("the others go on", || change().is_ok());
+    for (client, (_, question)) in clients.iter_mut().zip(QUESTIONS) {
+        client.query(question).send();
+    }
+    let port = cluster.port(0);
+    let login = std::thread::spawn(move || {
+        RawClient::log_in_with(port, "old", &[("user", "app"), ("database", "tidepool")]).err()
+    });
+    let lost = (frozen.elapsed().as_nanos() as i64).to_ne_bytes();
+    let file = std::fs::File::options().write(true).open(&lost_time).unwrap();
+    file.write_all_at([lost; 2].as_flattened(), 0).unwrap();
+    node.resume();
+
+    let answers = QUESTIONS.iter().zip(&mut clients).map(|(it, client)| (it.1, first_answer(client)));
+    let answers = answers.chain([("a login", login.join().unwrap().unwrap_or_default())]);
+    let is_refusal = |answer: &str| answer.ends_with(" 57P03") || answer == "hung up";
+    assert_eq!(Vec::from_iter(answers.filter(|(_, answer)| !is_refusal(answer))), []);
+}
+
+#[test]
+fn one_of_two_nodes_answers_nothing_from_its_old_cache() {
+    assert_it_wakes_to_answer_nothing(&start("--nodes 2 --threads 2"), || ());
+}
+
+#[test]
+fn nor_does_the_only_node_once_another_has_taken_its_place() {
+    let cluster = start("--nodes 2 --threads 2");
+    cluster.terminate("node1");
+    assert_it_wakes_to_answer_nothing(&cluster, || cluster.restart("node1"));
+}
