@@ -10,8 +10,8 @@ A test with one node's clock 20 ms behind found it, `locks/clock_goes_back_under
 Sending the time with each release, install, offer and handover instead would have had to find every way by which a row changes hands.
 
 A lead of over five seconds is not followed, or one clock that was set wrongly would stop the others for as long.
-And the time is in no log, so a reading is forgotten if its node dies before it has sent another frame. Killing that node just after its commit did not show this,
-but a restart of all nodes does (`locks/clock_goes_back_after_a_full_restart.py`). A fix needs the time in each commit's record, or five seconds without a time after each cold start. Neither was built.
+And the time was in no log, so a reading was forgotten if its node died before it had sent another frame. Killing that node just after its commit did not show this,
+but a restart of all nodes did, [until the logs had it too](clock-went-back-after-a-full-restart.md).
 
 **Test.** `clock_order.rs` in the cluster tests.
 

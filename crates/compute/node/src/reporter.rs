@@ -40,7 +40,8 @@ impl Reporter {
         let sizes = |shard: &Services| (shard.log.size_bytes(), shard.log.memory_bytes());
         let sizes_before = sizes(shard);
         let marks = TrimMarks { saved_through, ..round.marks };
-        if let Some(trim) = shard.log.trim(shard.now, marks, shard.config.max_log_bytes) {
+        let time = &shard.outbox.messages.switch.time_of_day;
+        if let Some(trim) = shard.log.trim(shard.now, marks, shard.config.max_log_bytes, time) {
             shard.outbox.storage.push_back(trim);
         }
         if sizes(shard) != sizes_before {

@@ -190,7 +190,8 @@ impl Services {
 
     pub fn append_if_full(&mut self) {
         if self.log.is_batch_full() {
-            self.outbox.storage.extend(self.log.take_append(self.now));
+            let time = &self.outbox.messages.switch.time_of_day;
+            self.outbox.storage.extend(self.log.take_append(self.now, time));
         }
     }
 

@@ -1,5 +1,6 @@
 //! A shard's standing in the cluster: which members it knows, and whether it may serve.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidepool_base::control::View;
@@ -48,6 +49,8 @@ pub enum Departure {
 
 pub struct Standing {
     pub view: View,
+    /// For each of the view's former shards: the first epoch that this one saw without it, and when.
+    pub former_since: BTreeMap<Incarnation, (Epoch, Moment)>,
     pub step: Step,
     /// When the shard was last open.
     pub closed_at: Moment,
@@ -64,6 +67,7 @@ impl Standing {
     pub fn new(now: Moment) -> Standing {
         Standing {
             view: View::default(),
+            former_since: BTreeMap::new(),
             step: Step::Entering,
             closed_at: now,
             since_eviction: Duration::MAX,
@@ -83,6 +87,8 @@ impl Standing {
         if view.era > self.view.era.max(Epoch(1)) {
             (self.since_eviction, self.last_tick) = (Duration::ZERO, now);
         }
+        let since = |log| (log, self.former_since.get(&log).copied().unwrap_or((view.epoch, now)));
+        self.former_since = view.former.iter().copied().map(since).collect();
         (self.view, self.step) = (view, Step::Entering);
     }
 

@@ -67,3 +67,35 @@ fn assert_postings_are_in_order(cluster: &Cluster) {
     let in_order = rows(&mut clients[0], "SELECT n FROM entry ORDER BY at, n DESC");
     assert_eq!(in_order, Vec::from_iter((1..=10).map(|n| n.to_string())));
 }
+
+/// A node that is ahead posts and goes, and then all restart before the others' clocks have caught up.
+fn assert_order_outlasts_a_restart(meanwhile: impl FnOnce(&Cluster, Background)) {
+    let cluster = start("--nodes 2 --threads 1");
+    let posting =
+        "UPDATE account SET n = n + 1; INSERT INTO entry SELECT n, clock_timestamp() FROM account";
+    let ahead = shift_clock(&cluster, 1, "+4.8");
+    let tables =
+        "CREATE TABLE account AS SELECT 0 AS n; CREATE TABLE entry (n int, at timestamptz)";
+    rows(&mut cluster.connect(1), &format!("{tables}; {posting}"));
+    meanwhile(&cluster, ahead);
+    cluster.kill("node0");
+    cluster.restart("node0");
+    cluster.wait_until_ready("node0");
+    let client = &mut cluster.connect(0);
+    rows(client, posting);
+    assert_eq!(rows(client, "SELECT n FROM entry ORDER BY at, n DESC"), ["1", "2"]);
+}
+
+#[test]
+fn no_time_goes_back_when_all_nodes_are_killed() {
+    assert_order_outlasts_a_restart(|_, ahead| drop(ahead));
+}
+
+/// Its pages are written as it leaves, so its log is needed for nothing but the time.
+#[test]
+fn nor_when_the_node_that_was_ahead_has_left_in_good_order() {
+    assert_order_outlasts_a_restart(|_, mut ahead| {
+        ahead.terminate();
+        eventually("it has left", || ahead.has_ended());
+    });
+}

@@ -13,16 +13,17 @@
 //! report stands until its next, which only holds the three marks back. Nor does a floor rest on its count of
 //! rounds (`cache/src/floor.rs`). It is waited for only while it may be part of a deadlock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_base::control::ControlCommand;
-use tidepool_base::{Incarnation, Moment, Timestamp, mark, planted};
+use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, mark, planted};
 use tidepool_cache::Wait;
 
 use crate::coordinator::deadlock;
 use crate::coordinator::deadlock::Remedy;
 use crate::services::Services;
 use crate::transport::message::{Message, Report, Round, TableLockMessage};
+use crate::transport::time_of_day::MAX_LEAD;
 
 #[derive(Default)]
 pub struct Rounds {
@@ -35,7 +36,7 @@ pub struct Rounds {
     reports: Option<Report>,
     next_round: Moment,
     previous_waits: Vec<Wait>,
-    has_retired_logs: bool,
+    retired_logs: BTreeSet<Incarnation>,
 }
 
 impl Rounds {
@@ -75,6 +76,21 @@ impl Rounds {
         }
     }
 
+    /// Each by itself, or epochs that follow each other closely would keep them all.
+    fn retire_logs(&mut self, shard: &mut Services, archived_through: Timestamp) {
+        let time = &shard.outbox.messages.switch.time_of_day;
+        // A former member committed only in earlier epochs. Its log may be the only one with its last time of day.
+        let is_spent = |&(epoch, since): &(Epoch, Moment)| {
+            archived_through >= Timestamp::start_of(epoch)
+                && (shard.now - since > MAX_LEAD || time.recent().is_none())
+        };
+        let spent = shard.standing.former_since.iter().filter(|(_, since)| is_spent(since));
+        let logs = Vec::from_iter(spent.map(|(&log, _)| log).filter(|&it| self.retired_logs.insert(it)));
+        if !logs.is_empty() {
+            shard.outbox.control.push_back(ControlCommand::RetireLogs { logs });
+        }
+    }
+
     fn finish(&mut self, shard: &mut Services, mut all: Report) {
         self.is_running = false;
         all.horizon.pinned.sort_unstable();
@@ -90,16 +106,7 @@ impl Rounds {
             waivers: all.waivers,
         };
 
-        // Former members committed only in earlier epochs.
-        if all.marks.archived_through >= Timestamp::start_of(shard.standing.view.epoch)
-            && !shard.standing.view.former.is_empty()
-            && !std::mem::replace(&mut self.has_retired_logs, true)
-        {
-            shard
-                .outbox
-                .control
-                .push_back(ControlCommand::RetireLogs { logs: shard.standing.view.former.clone() });
-        }
+        self.retire_logs(shard, all.marks.archived_through);
 
         all.giving_back.sort_unstable();
         all.waits.retain(|wait| all.giving_back.binary_search(&wait.waiter).is_err());

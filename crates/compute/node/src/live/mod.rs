@@ -476,7 +476,7 @@ impl LiveShard {
         self.services.request_stamps();
         self.settle();
         let Services { outbox, log, .. } = &mut self.services;
-        outbox.storage.extend(log.take_append(now));
+        outbox.storage.extend(log.take_append(now, &outbox.messages.switch.time_of_day));
         let is_unlogged =
             |number| self.transactions.get(number).is_some_and(|it| it.has_unlogged_commit());
         outbox.storage.extend(log.space.take_command(now, is_unlogged));

@@ -19,7 +19,7 @@ use tidepool_cache::{Action, Custody, REPLAY_NUMBER, Ticket};
 
 use crate::services::Services;
 use crate::transport::message::{Barrier, Message};
-use crate::wal::{Entry, LoggedWrite, LoggedWrites};
+use crate::wal::{Entry, LoggedWrite, LoggedWrites, time_of_day_in};
 
 const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
 /// Bounds the pause that one step can cause, so that the lease is renewed on time.
@@ -125,6 +125,8 @@ impl Replay {
         next: Option<LogIndex>,
     ) {
         if self.reading.take().expect("the log was being read") {
+            let time = entries.iter().filter_map(|entry| time_of_day_in(entry));
+            time.for_each(|it| shard.outbox.messages.switch.time_of_day.hear(it));
             self.deal(shard, entries);
             self.unread.extend(next.map(|next| (log, next)));
         }

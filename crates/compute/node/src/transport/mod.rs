@@ -17,4 +17,4 @@ pub(crate) mod outgoing;
 pub(crate) mod section;
 mod stopwatch;
 pub(crate) mod switch;
-mod time_of_day;
+pub(crate) mod time_of_day;

@@ -2,11 +2,16 @@
 //!
 //! Each frame carries the latest time that its node has given out or heard of, as with Lamport's clocks. A row goes
 //! from one holder to the next by frames, so the next one's node has heard of all that the last one read.
+//!
+//! If all nodes restart, the logs tell. **Invariant:** while the time of some commit is *recent*, so that a clock may yet
+//! be behind it, an entry with that time or a later one is in a log that a recovery reads (`wal/mod.rs`, `coordinator/rounds.rs`).
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::time::Duration;
 
 /// A clock that is further ahead than this is wrong. To heed it would make the others stand still for as long.
-const MAX_LEAD_MICROS: i64 = 5_000_000;
+pub const MAX_LEAD: Duration = Duration::from_secs(5);
+const MAX_LEAD_MICROS: i64 = MAX_LEAD.as_micros() as i64;
 
 #[derive(Default)]
 pub struct TimeOfDay {
@@ -33,8 +38,14 @@ impl TimeOfDay {
         self.latest.load(SeqCst)
     }
 
+    /// The latest time, unless every clock that can be right has passed it.
+    pub(crate) fn recent(&self) -> Option<i64> {
+        let is_recent = |&it: &i64| self.clock.is_none_or(|read| read() - it <= MAX_LEAD_MICROS);
+        Some(self.latest()).filter(|&it| it > 0).filter(is_recent)
+    }
+
     /// What this node gives out from now on is later.
-    pub(super) fn hear(&self, time: i64) {
+    pub(crate) fn hear(&self, time: i64) {
         if time > 0 {
             self.advance_to(time.saturating_add(1));
         }

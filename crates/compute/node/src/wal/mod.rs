@@ -1,11 +1,13 @@
 //! This node's log: group commit, and the untrimmed entries, kept in memory for a replay.
 //!
 //! ```text
-//! entry  = record*
+//! entry  = time? record*
+//! time   = microseconds no-transaction 0
 //! record = timestamp transaction count (tree key change){count}
 //! ```
 //!
-//! The coordinator's log also has the records that other nodes have forwarded.
+//! The coordinator's log also has the records that other nodes have forwarded. An entry starts with the latest
+//! time of day while that is recent (`transport/time_of_day.rs`). To most readers that is a record without writes.
 
 pub(crate) mod archive;
 pub(crate) mod retention;
@@ -23,6 +25,7 @@ use tidepool_protocol::{RowKey, Write};
 
 use self::shelf::{Outline, Shelf, Size};
 use crate::encoding::encode;
+use crate::transport::time_of_day::TimeOfDay;
 
 /// What a write adds to a log record besides its key and row, at most.
 const WRITE_OVERHEAD_BYTES: usize = 20;
@@ -95,6 +98,15 @@ fn encode_record(at: Timestamp, by: TransactionId, writes: &[Write], bytes: &mut
     writes.iter().for_each(|write| encode(&(&write.row, &write.change), bytes));
 }
 
+fn encode_time(time_of_day: i64, bytes: &mut Vec<u8>) {
+    encode_record(Timestamp(time_of_day as u64), TransactionId::default(), &[], bytes);
+}
+
+pub fn time_of_day_in(entry: &[u8]) -> Option<i64> {
+    let (time, by, count): (Timestamp, TransactionId, usize) = postcard::from_bytes(entry).ok()?;
+    (by == TransactionId::default() && count == 0).then_some(time.0 as i64)
+}
+
 #[derive(Default)]
 pub struct Log {
     batch: Vec<u8>,
@@ -111,6 +123,8 @@ pub struct Log {
     /// Commits with a write that was not installed where it was locked.
     pub strays: BTreeSet<Timestamp>,
     first_in_memory: LogIndex,
+    /// As the stores were last told.
+    trimmed_before: LogIndex,
     /// When it was last trimmed, or had nothing to trim.
     kept_up_at: Option<Moment>,
     /// Of `entries`.
@@ -196,9 +210,15 @@ impl Log {
             || self.is_batch_full()
     }
 
-    pub fn take_append(&mut self, now: Moment) -> Option<StorageCommand> {
+    pub fn take_append(&mut self, now: Moment, time: &TimeOfDay) -> Option<StorageCommand> {
         if !self.can_append() {
             return None;
+        }
+        if let Some(time_of_day) = time.recent() {
+            let records_bytes = self.batch.len();
+            encode_time(time_of_day, &mut self.batch);
+            let time_bytes = self.batch.len() - records_bytes;
+            self.batch.rotate_right(time_bytes);
         }
         // Copying a huge record would hold up the node, and with it the renewal of its lease.
         let entry = match self.batch.len() > 2 * FULL_BATCH_BYTES {
@@ -320,6 +340,7 @@ impl Log {
         now: Moment,
         marks: TrimMarks,
         max_bytes: usize,
+        time: &TimeOfDay,
     ) -> Option<StorageCommand> {
         let is_saved = |entry: &mut Entry| entry.outline.newest <= marks.saved_through;
         while self.forwarded.pop_front_if(is_saved).is_some() {}
@@ -339,8 +360,14 @@ impl Log {
             self.kept_up_at = Some(now);
         }
         self.strays = self.strays.split_off(&marks.saved_through);
-        let has_dropped = self.shelf.drop_through(marks.archived_through);
-        has_dropped.then(|| StorageCommand::Trim { before: self.first_untrimmed() })
+        self.shelf.drop_through(marks.archived_through);
+        // The last durable entry has the latest time of all.
+        let kept_from = self.durable_end().saturating_sub(time.recent().is_some().into());
+        let before = self.first_untrimmed().min(kept_from);
+        (before > self.trimmed_before).then(|| {
+            self.trimmed_before = before;
+            StorageCommand::Trim { before }
+        })
     }
 
     fn first_untrimmed(&self) -> LogIndex {
@@ -467,6 +494,35 @@ mod tests {
         assert_eq!(thinned(entry(&[b"a", b"b"])), entry(&[b"a", b"b"]));
         let cut = |entry: Bytes| entry.slice(..entry.len() - 1);
         assert_eq!(thinned(cut(entry(&[b"x", b"ab"]))), cut(entry(&[b"ab"])));
+    }
+
+    #[test]
+    fn the_last_entry_keeps_a_time_of_day_until_all_clocks_have_passed_it() {
+        let time_at = |clock: fn() -> i64| {
+            let mut time = TimeOfDay::default();
+            time.clock = Some(clock);
+            time.order(1000);
+            time
+        };
+        let (soon, later) = (time_at(|| 4_000_000), time_at(|| 6_000_000));
+        let row = RowKey { tree: tidepool_base::TreeId::FEED, key: [1][..].into() };
+        let write = [Write { row, change: Change::Delete, claim: tidepool_protocol::Premise::Any }];
+        let mut log = Log::default();
+        for index in 0..2 {
+            log.add(Timestamp(1 + index), TransactionId::default(), &write, std::iter::empty());
+            log.take_append(Moment::ZERO, &soon);
+            log.take_durable(index + 1);
+        }
+        let entry = log.entries().last().unwrap().bytes.clone();
+        assert_eq!(time_of_day_in(&entry), Some(1000));
+        let read = LoggedWrites::of(entry).map(|it| it.unwrap().timestamp);
+        assert_eq!(Vec::from_iter(read), [Timestamp(2)]);
+
+        let all = Timestamp::MAX;
+        let marks = TrimMarks { in_pages_through: all, saved_through: all, archived_through: all };
+        let trims = [&soon, &soon, &later].map(|it| log.trim(Moment::ZERO, marks, usize::MAX, it));
+        let trim = |before| Some(StorageCommand::Trim { before });
+        assert_eq!(trims, [trim(1), None, trim(2)]);
     }
 
     #[test]

@@ -62,15 +62,13 @@ impl Shelf {
         self.excused > before
     }
 
-    /// Says whether there were any.
-    pub fn drop_through(&mut self, through: Timestamp) -> bool {
+    pub fn drop_through(&mut self, through: Timestamp) {
         let count = self.entries.partition_point(|it| it.newest <= through).min(self.excused);
         for entry in self.entries.drain(..count) {
             self.size.subtract(entry.size);
             self.excused_bytes -= entry.size.ordinary_bytes;
         }
         self.excused -= count;
-        count > 0
     }
 
     pub fn entries(&self) -> &VecDeque<Outline> {
