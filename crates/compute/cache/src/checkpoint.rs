@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidepool_base::storage::{PageVersion, PageWrite, StorageCommand};
-use tidepool_base::{Key, PageId, Timestamp, prefetch};
+use tidepool_base::{Key, PageId, Timestamp, planted, prefetch};
 use tidepool_btree::{Horizon, Leaf};
 
 use crate::contents::{Stored, Unsaved, next_version};
@@ -34,6 +34,12 @@ impl Pool {
         let checkpoints = &mut self.checkpoints;
         // The watermark is a mark that thousands of pages can share. Only a replay lies below it.
         let mark = match timestamp {
+            // A newcomer has yet to hear of it.
+            Some(timestamp)
+                if checkpoints.watermark == Timestamp::ZERO && timestamp.epoch() >= site.era =>
+            {
+                Timestamp::start_of(timestamp.epoch())
+            }
             Some(timestamp) if timestamp > checkpoints.watermark => checkpoints.watermark,
             Some(_) => Timestamp::ZERO,
             None => Timestamp::MAX,
@@ -42,7 +48,9 @@ impl Pool {
         contents.stored.unsaved_links += u32::from(timestamp.is_none());
         let is_hot = contents.stored.unsaved_links > HOT_LINKS
             || contents.page.leaf().is_some_and(|leaf| leaf.loose_bytes() > HOT_LOOSE_BYTES);
-        let lag = site.config.checkpoint_lag.min(if is_hot { HOT_LAG } else { Duration::MAX });
+        // Until a replayed page is written no log is trimmed, and the next recovery would replay it all again.
+        let is_urgent = is_hot || mark == Timestamp::ZERO && !planted!(replayed_page_waits);
+        let lag = site.config.checkpoint_lag.min(if is_urgent { HOT_LAG } else { Duration::MAX });
         let due = site.now + lag;
         match &mut contents.unsaved {
             None if is_hot || mark == Timestamp::ZERO => {

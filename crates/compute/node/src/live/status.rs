@@ -34,6 +34,11 @@ impl LiveShard {
         &self.services.standing.view
     }
 
+    /// Every commit through this one is in the stored pages, as the last round found.
+    pub fn saved_through(&self) -> tidepool_base::Timestamp {
+        self.services.progress.saved_through
+    }
+
     pub fn status(&mut self, now: Moment) -> Status {
         self.services.advance(now);
         let standing = &self.services.standing;

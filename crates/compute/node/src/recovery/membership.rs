@@ -50,7 +50,6 @@ impl Recovery {
         let is_new_era = view.era > old.era;
         let joined: Vec<_> =
             view.shards().filter(|&it| it != shard.me && old.member_with(it).is_none()).collect();
-        // A commit of an earlier era may have been installed by a replay, and so anywhere.
         let last = if planted!(uninstalled_write_trusted) {
             Timestamp::MAX
         } else {
@@ -70,7 +69,7 @@ impl Recovery {
         shard.standing.enter(shard.me, view, shard.now);
         self.has_recovered &= !is_new_era;
         self.progress = Progress::default();
-        self.replay.stop(is_new_era.then_some(installed));
+        self.replay.stop(is_new_era.then_some(installed), shard.progress.saved_through);
         let has_recovered = self.has_recovered;
         shard.contribute(Part::Reached { barrier: Barrier::Entered, has_recovered });
 

@@ -7,7 +7,7 @@
 //!
 //! Most of a survivor's own writes are skipped all the same. It remembers where each was installed,
 //! and if that node is still a member, it vouches for the write or says that its page has left.
-//! That goes for the records that it forwarded too, so it replays those from copies of its own.
+//! That word holds for the writes of earlier eras too, so evictions in a row don't add up. It goes for the records that it forwarded too, so it replays those from copies of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -43,8 +43,9 @@ pub struct Replay {
     entries: VecDeque<Entry>,
     entry: LoggedWrites,
     owners: std::vec::IntoIter<Incarnation>,
-    /// The commits that had been installed in the ordinary way when the last era ended.
-    installed: Option<RangeInclusive<Timestamp>>,
+    /// For each era with unsaved commits: those that had been installed in the ordinary way when it ended. Any other was
+    /// installed by a replay, and so anywhere. A custody is as good for all these eras, since its departures outlast them.
+    installed: Vec<RangeInclusive<Timestamp>>,
     custodies: BTreeMap<Incarnation, Custody>,
     installs_in_flight: usize,
     is_running: bool,
@@ -59,11 +60,16 @@ pub struct Replay {
 impl Replay {
     /// Pauses until the new epoch gets as far. What has been installed stays so, unless this is a
     /// new era: a node that rejoins in the middle of a recovery must not set it back.
-    pub fn stop(&mut self, installed_in_ended_era: Option<RangeInclusive<Timestamp>>) {
+    pub fn stop(
+        &mut self,
+        installed_in_ended_era: Option<RangeInclusive<Timestamp>>,
+        saved_through: Timestamp,
+    ) {
         (self.is_running, self.has_dealt, self.have_all_dealt) = (false, false, false);
-        if installed_in_ended_era.is_some() {
+        if let Some(newest) = installed_in_ended_era {
+            let eras = std::mem::take(&mut self.installed).into_iter().chain([newest]);
             *self = Replay {
-                installed: installed_in_ended_era,
+                installed: eras.filter(|it| !it.is_empty() && *it.end() > saved_through).collect(),
                 sealing: std::mem::take(&mut self.sealing),
                 sealed: std::mem::take(&mut self.sealed),
                 reading: self.reading.map(|_| false),
@@ -78,8 +84,11 @@ impl Replay {
 
     fn is_in_custody(&self, write: &LoggedWrite, owner: Incarnation) -> bool {
         let covers = |it: &Custody| it.covers(write.timestamp, write.row.tree, &write.row.key);
-        self.installed.as_ref().is_some_and(|installed| installed.contains(&write.timestamp))
-            && self.custodies.get(&owner).is_some_and(covers)
+        let was_installed = match planted!(custody_covers_replayed_writes) {
+            true => self.installed.last().is_some_and(|it| write.timestamp <= *it.end()),
+            false => self.installed.iter().any(|it| it.contains(&write.timestamp)),
+        };
+        was_installed && self.custodies.get(&owner).is_some_and(covers)
     }
 
     /// Whether a step would get further without waiting for anything.

@@ -12,6 +12,7 @@ mod drawn_keys;
 mod dropped_trees;
 mod early_draws;
 mod early_timestamps;
+mod evictions_in_a_row;
 mod fresh_rows;
 mod full_stores;
 mod guesses;

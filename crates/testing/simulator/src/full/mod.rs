@@ -2,6 +2,7 @@
 
 mod consensus;
 mod disk;
+mod evictions_in_a_row;
 mod faults;
 mod node;
 mod placing;

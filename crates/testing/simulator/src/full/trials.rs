@@ -25,6 +25,8 @@ pub enum Trial {
     FullDisks,
     /// All nodes are slow, and then only one. That one must be demoted, and no other.
     SlowNodes,
+    /// One node after another dies. No recovery may go back further than the first did.
+    EvictionsInARow,
     /// A store stays dead until the others have its share, and then a second dies. Commits must go on.
     TwoDeadStores,
 }
@@ -37,6 +39,7 @@ impl Trial {
             Trial::CutBetweenZones,
             Trial::FullDisks,
             Trial::SlowNodes,
+            Trial::EvictionsInARow,
         ];
         all.into_iter().filter(|_| random.percent(20)).chain([Trial::TwoDeadStores]).collect()
     }
@@ -98,6 +101,7 @@ impl Director {
         match trial {
             Trial::CutBetweenZones => self.cut_between_zones(seats).await,
             Trial::SlowNodes => self.try_slow_nodes().await,
+            Trial::EvictionsInARow => self.evict_in_a_row().await,
             _ if !self.world.with(|world| world.has_good_disks()) => Ok(()),
             Trial::OneBadDisk => self.damage_files(seats[0]).await,
             Trial::TwoBadDisks => self.lose_two_disks(seats).await,
