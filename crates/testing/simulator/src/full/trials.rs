@@ -169,7 +169,13 @@ impl Director {
     }
 
     async fn cut_between_zones(&mut self, [one, other, _]: [usize; COPIES]) -> Verdict {
-        let is_across = |from, to| zone_of(from) == one && zone_of(to) == other;
+        // Stores that name no zone get their shares by size alone. An added one may hold a slice's second copy in a zone.
+        let is_in_a_zone = self.world.with(|world| {
+            let (has_zones, founders) = (world.shape.has_zones, world.shape.founding_stores);
+            move |place| has_zones || !matches!(place, Place::Store(store) if store >= founders)
+        });
+        let is_in = |place, zone| is_in_a_zone(place) && zone_of(place) == zone;
+        let is_across = |from, to| is_in(from, one) && is_in(to, other);
         let routes = self.world.with(|world| world.routes_where(is_across));
         self.world.with(|world| {
             routes.iter().for_each(|&route| world.network.cut(route));
