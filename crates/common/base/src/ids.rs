@@ -187,4 +187,3 @@ impl MachineId {
         self != other && self != Self::UNKNOWN && other != Self::UNKNOWN
     }
 }
-

@@ -98,6 +98,7 @@ fn is_refusal(message: Message<'_>) -> bool {
 
 /// It tells of no data. A BEGIN would otherwise cost a round trip.
 fn is_formality(message: Message<'_>) -> bool {
-    matches!(message.0, b'1' | b'2' | b'3' | b'Z')
-        || matches!(message, (b'n', _) | (b'C', b"BEGIN\0" | b"START TRANSACTION\0" | b"ROLLBACK\0"))
+    // Parse, Bind and Close complete, NoData, and ReadyForQuery.
+    matches!(message.0, b'1' | b'2' | b'3' | b'n' | b'Z')
+        || matches!(message, (b'C', b"BEGIN\0" | b"START TRANSACTION\0" | b"ROLLBACK\0"))
 }

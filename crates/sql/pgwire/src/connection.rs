@@ -273,7 +273,9 @@ impl<'a> Connection<'a> {
         };
         self.owes_output = false;
         // A client that doesn't take its last answer is as idle as one that has.
-        self.output.socket.confirmation.get().inspect(|it| it.has_advisory_locks.set(self.session.has_advisory_locks()));
+        if let Some(confirmation) = self.output.socket.confirmation.get() {
+            confirmation.has_advisory_locks.set(self.session.has_advisory_locks());
+        }
         let sending = self.output.send_answers(verified);
         let idle_limit = self.session.idle_limit().filter(|_| self.is_ready);
         let sent = match idle_limit.into_iter().chain(self.session.time_left()).min() {

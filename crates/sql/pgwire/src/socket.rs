@@ -49,7 +49,11 @@ impl DetachedSocket {
 
 impl Socket {
     pub fn new(stream: Stream) -> Socket {
-        Socket { stream: Arc::new(Mutex::new(stream)), tls: RefCell::new(None), confirmation: OnceCell::new() }
+        Socket {
+            stream: Arc::new(Mutex::new(stream)),
+            tls: RefCell::new(None),
+            confirmation: OnceCell::new(),
+        }
     }
 
     /// Takes it from this thread's event loop, for another's.

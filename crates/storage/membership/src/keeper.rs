@@ -222,7 +222,8 @@ impl Keeper {
         };
         let is_ours = request.cluster == self.state.cluster;
         if self.audience.insert(caller, now).is_none() && self.machine != MachineId::UNKNOWN {
-            let whereabouts = Response::Whereabouts { voter: self.grantor.me, machine: self.machine };
+            let whereabouts =
+                Response::Whereabouts { voter: self.grantor.me, machine: self.machine };
             self.outputs.push_back(KeeperOutput::Send(caller, encode(&whereabouts)));
         }
         let is_heeded = is_ours && self.leap.is_none();

@@ -154,6 +154,7 @@ impl Director {
             Ambush::StrandChain => {
                 self.world.spawn(None, sql::strand_a_chain(world, self.random.fork()))
             }
+            Ambush::WakeFrozen => self.world.spawn(None, sql::wake_frozen(world, process)),
             Ambush::OutstayInSql => self.world.spawn(None, sql::outstay(world, process)),
             _ => self.world.spawn(Some(process), Client::new(world, process).lay(ambush)),
         };

@@ -112,6 +112,29 @@ pub struct Saboteur {
     pub random: Random,
 }
 
+impl World {
+    /// The processes on the machine of this one.
+    pub fn machine_with(&self, process: usize) -> Vec<usize> {
+        let machine = self.shape.machine_of(process);
+        (0..self.nodes.len()).filter(|&it| self.shape.machine_of(it) == machine).collect()
+    }
+
+    pub fn set_rates(&mut self, machine: &[usize], rate: u64) {
+        machine.iter().for_each(|&it| self.nodes[it].clock.set_rate(self.timeline.now(), rate));
+    }
+
+    /// Its processes still reach each other.
+    pub fn cut_machine(&mut self, machine: &[usize]) -> Vec<Route> {
+        let is_inside = |place: &Place| matches!(place, Place::Node(it) if machine.contains(it));
+        let (inside, outside): (Vec<_>, Vec<_>) = self.places().into_iter().partition(is_inside);
+        let outward =
+            inside.iter().flat_map(|&from| outside.iter().map(move |&to| Route { from, to }));
+        let routes = Vec::from_iter(outward.flat_map(|route| [route, route.reversed()]));
+        routes.iter().for_each(|&route| self.network.cut(route));
+        routes
+    }
+}
+
 impl Saboteur {
     pub async fn commit(mut self, fault: Fault) {
         let running = self.world.with(|world| world.running_nodes());
@@ -318,39 +341,28 @@ impl Saboteur {
         if self.world.with(takes_turns) {
             return;
         }
-        let (is_paused, neighbours) = (self.random.percent(50), self.world.with(|world| {
-            let is_neighbour = |it: &usize| world.shape.machine_of(*it) == world.shape.machine_of(victim);
-            Vec::from_iter((0..world.nodes.len()).filter(is_neighbour))
-        }));
-        let set_rate = |world: &mut World, rate| {
-            for &process in &neighbours {
-                world.nodes[process].clock.set_rate(world.timeline.now(), rate)
-            }
-        };
-        self.world.with(|world| set_rate(world, 0));
-        if is_paused {
-            self.world.with(|world| neighbours.iter().for_each(|&it| world.pause(Place::Node(it))));
+        let machine = self.world.with(|world| world.machine_with(victim));
+        self.world.with(|world| world.set_rates(&machine, 0));
+        if self.random.percent(50) {
+            self.world.with(|world| machine.iter().for_each(|&it| world.pause(Place::Node(it))));
             self.last(seconds(4)).await;
-            self.world.with(|world| set_rate(world, Clock::EXACT));
-            self.wake_unawares(&neighbours).await;
+            self.wake_unawares(&machine).await;
         } else {
             self.cut(victim, Reach::Everyone).await;
-            self.world.with(|world| set_rate(world, Clock::EXACT));
+            self.world.with(|world| world.set_rates(&machine, Clock::EXACT));
         }
         // No lease is longer.
         self.world.sleep(millis(1100)).await;
         self.world.with(|world| world.sql.is_machine_frozen = false);
     }
 
-    /// They hear their clients and each other before the news of their eviction.
-    async fn wake_unawares(&mut self, nodes: &[usize]) {
-        let is_outside = |to| !matches!(to, Place::Node(it) if nodes.contains(&it));
-        let outward = nodes.iter().flat_map(|&node| self.routes_from(node, is_outside));
-        let routes = Vec::from_iter(outward.flat_map(|route| [route, route.reversed()]));
-        self.world.with(|world| {
-            routes.iter().for_each(|&route| world.network.cut(route));
-            nodes.iter().for_each(|&it| world.resume(Place::Node(it)));
+    /// Its nodes hear their clients and each other before the news of their eviction.
+    async fn wake_unawares(&mut self, machine: &[usize]) {
+        let routes = self.world.with(|world| {
+            world.set_rates(machine, Clock::EXACT);
+            machine.iter().for_each(|&it| world.resume(Place::Node(it)));
             world.start_rush();
+            world.cut_machine(machine)
         });
         let time = self.random.millis(0..=200);
         self.world.sleep(time).await;

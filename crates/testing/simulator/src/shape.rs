@@ -197,7 +197,8 @@ impl Shape {
         let random = &mut Random::new(self.seed.rotate_left(40) ^ 6);
         let odds = [(Ambush::StrandChain, 40), (Ambush::OutstayInSql, 20)].into_iter();
         let laid = odds.filter(|it| self.weather == Weather::Stormy && random.percent(it.1));
-        self.ambushes = laid.map(|it| it.0).collect();
+        let frozen = self.broken_clocks.then_some(Ambush::WakeFrozen);
+        self.ambushes = laid.map(|it| it.0).chain(frozen).collect();
         self
     }
 

@@ -42,7 +42,9 @@ fn first_answer(client: &mut RawClient) -> String {
         match client.receive() {
             None => return "hung up".to_owned(),
             Some((b'Z', _)) => return "ready".to_owned(),
-            Some(message) if let Some(line) = describe(&message).filter(|it| it != "BEGIN") => return line,
+            Some(message) if let Some(line) = describe(&message).filter(|it| it != "BEGIN") => {
+                return line;
+            }
             Some(_) => {}
         }
     }
@@ -84,7 +86,8 @@ fn assert_it_wakes_to_answer_nothing(cluster: &Cluster, start_another: impl FnOn
     file.write_all_at([lost; 2].as_flattened(), 0).unwrap();
     node.resume();
 
-    let answers = QUESTIONS.iter().zip(&mut clients).map(|(it, client)| (it.1, first_answer(client)));
+    let answers =
+        QUESTIONS.iter().zip(&mut clients).map(|(it, client)| (it.1, first_answer(client)));
     let answers = answers.chain([("a login", login.join().unwrap().unwrap_or_default())]);
     let is_refusal = |answer: &str| answer.ends_with(" 57P03") || answer == "hung up";
     assert_eq!(Vec::from_iter(answers.filter(|(_, answer)| !is_refusal(answer))), []);

@@ -85,7 +85,8 @@ impl Rounds {
                 && (shard.now - since > MAX_LEAD || time.recent().is_none())
         };
         let spent = shard.standing.former_since.iter().filter(|(_, since)| is_spent(since));
-        let logs = Vec::from_iter(spent.map(|(&log, _)| log).filter(|&it| self.retired_logs.insert(it)));
+        let logs =
+            Vec::from_iter(spent.map(|(&log, _)| log).filter(|&it| self.retired_logs.insert(it)));
         if !logs.is_empty() {
             shard.outbox.control.push_back(ControlCommand::RetireLogs { logs });
         }

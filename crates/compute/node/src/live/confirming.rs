@@ -33,8 +33,11 @@ impl LiveShard {
     pub(super) fn ask_for_confirmation(&mut self, now: Moment) {
         let outbox = &mut self.services.outbox;
         let switch = &outbox.messages.switch;
-        if !std::mem::take(&mut self.seeks_confirmation) || switch.confirmations.unasked().is_none() {
-        } else if switch.confirmations.guarantor().is_some() {
+        let is_sought = std::mem::take(&mut self.seeks_confirmation);
+        if !is_sought || switch.confirmations.unasked().is_none() {
+            return;
+        }
+        if switch.confirmations.guarantor().is_some() {
             switch.hasten();
         } else if switch.confirmations.begin_asking_stores(now) {
             outbox.storage.push_back(StorageCommand::Confirm);

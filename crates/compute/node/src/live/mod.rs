@@ -181,8 +181,10 @@ impl LiveShard {
             }
             Message::Logged { transaction, timestamp } => {
                 // So that a commit is acknowledged whatever becomes of the node.
-                let asked_at = transactions.get(transaction).filter(|it| it.is_forwarded()).and_then(|it| it.asked_at);
-                shard.outbox.messages.confirm(asked_at.unwrap_or_default());
+                let forwarded = transactions.get(transaction).filter(|it| it.is_forwarded());
+                if let Some(asked_at) = forwarded.and_then(|it| it.asked_at) {
+                    shard.outbox.messages.confirm(asked_at);
+                }
                 transactions.with(transaction, |it| it.handle_logged(shard, timestamp))
             }
             Message::Declined { transaction, draw, is_doomed } => {

@@ -199,7 +199,9 @@ impl Channel {
         writer.put_u64_le(self.guarantee.echo.as_nanos());
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let asking = flag(self.guarantee.is_asking, WANTS_ECHO);
-        writer.put_u8(flag(self.is_missing(now), IS_MISSING) | flag(self.is_hurried, IS_HURRIED) | asking);
+        writer.put_u8(
+            flag(self.is_missing(now), IS_MISSING) | flag(self.is_hurried, IS_HURRIED) | asking,
+        );
         header
     }
 
@@ -259,12 +261,15 @@ impl Channel {
             });
         }
         let is_heartbeat = self.stopwatch.is_due(now);
-        let is_for_echo = (self.guarantee.is_asking || self.guarantee.is_asked) && !self.is_missing(now);
+        let is_for_echo =
+            (self.guarantee.is_asking || self.guarantee.is_asked) && !self.is_missing(now);
         if is_heartbeat || !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
             let mut header = self.header(self.acknowledged + self.transmitted as u64, now);
             let bytes = if is_heartbeat {
                 header[HEADER_BYTES - 1] |= IS_HEARTBEAT;
-                [&header[..], &self.stopwatch.stamps(now), &self.machine.0.to_le_bytes()].concat().into()
+                [&header[..], &self.stopwatch.stamps(now), &self.machine.0.to_le_bytes()]
+                    .concat()
+                    .into()
             } else {
                 Bytes::copy_from_slice(&header)
             };

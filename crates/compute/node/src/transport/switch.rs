@@ -17,8 +17,8 @@ use tidepool_cache::{SharedCopies, Urgency};
 use tidepool_membership::PeerReport;
 
 use crate::confirmation::Confirmations;
-use crate::transport::guarantee::PATIENCE;
 use crate::transport::channel::{Channel, Frame, ends_of, time_of_day_in};
+use crate::transport::guarantee::PATIENCE;
 use crate::transport::mailbox::{Mailbox, Posted};
 use crate::transport::merge::{Merge, Part};
 use crate::transport::message::Message;
@@ -232,7 +232,8 @@ impl Switch {
             return Vec::new();
         };
         let elapsed = now - std::mem::replace(&mut watch.last_tick, now);
-        let (near, mut nearest) = (2 * watch.round_trip + NEARNESS, None::<(Duration, Incarnation)>);
+        let (near, mut nearest) =
+            (2 * watch.round_trip + NEARNESS, None::<(Duration, Incarnation)>);
         let is_suspect = |peer: &&Peer| {
             self.with_channel(peer, |channel| {
                 let round_trip = self.round_trip_as_guarantor(channel, now);
@@ -287,7 +288,8 @@ impl Switch {
         if node > membership.node {
             let copies = (self.shard_count() > 1).then(Arc::default);
             let machine = self.confirmations.machine;
-            *membership = Membership { node, is_member: true, machine, copies, ..Membership::default() };
+            *membership =
+                Membership { node, is_member: true, machine, copies, ..Membership::default() };
             self.confirmations.begin_life();
             self.mailboxes.iter().for_each(|mailbox| mailbox.reset(Some(node)));
         }

@@ -59,7 +59,9 @@ fn no_word_holds_for_a_write_that_a_replay_has_installed() {
         cluster.submit(writer, commit([put(0, 7)]));
         cluster.step_until(|it| it.node(1).metrics().log_appends == 1);
         cluster.demote(4);
-        cluster.step_until(|it| it.owner_of(tidepool_btree::FIRST_LEAF).is_some_and(|owner| owner != 4));
+        cluster.step_until(|it| {
+            it.owner_of(tidepool_btree::FIRST_LEAF).is_some_and(|owner| owner != 4)
+        });
         cluster.start_replacing(&[2], [5]);
         cluster.stalled_logs.clear();
         assert_eq!(cluster.answer(writer), Ok(Reply::Committed));

@@ -465,9 +465,10 @@ impl Replica {
     fn stage_for(&self, node: Incarnation, request: &Request) -> Stage {
         let slice = match *request {
             _ if self.shares.len() == 1 => 0,
-            Request::Append { .. } | Request::Trim { .. } | Request::SetAside { .. } | Request::Confirm => {
-                self.map.slice_of_log(node)
-            }
+            Request::Append { .. }
+            | Request::Trim { .. }
+            | Request::SetAside { .. }
+            | Request::Confirm => self.map.slice_of_log(node),
             Request::Promise { log, .. }
             | Request::Copy { log, .. }
             | Request::Accept { log, .. }

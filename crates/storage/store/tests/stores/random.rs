@@ -226,7 +226,9 @@ impl Run {
                 writer.busy.remove(&page).unwrap();
                 writer.known.insert(page, None);
             }
-            StorageEvent::SetAside { .. } | StorageEvent::Confirmed => unreachable!("no writer asks for that"),
+            StorageEvent::SetAside { .. } | StorageEvent::Confirmed => {
+                unreachable!("no writer asks for that")
+            }
             StorageEvent::Fenced => {
                 assert_ne!(self.lineages[writer.slot as usize].last(), Some(&me));
                 self.writers.remove(&me);

@@ -47,6 +47,7 @@ pub enum Ambush {
     /// These two are for clients that speak SQL. See `sql/ambush.rs`.
     StrandChain,
     OutstayInSql,
+    WakeFrozen,
 }
 
 impl Ambush {
@@ -81,7 +82,9 @@ impl Client {
                 Ambush::SlowHandover => transaction.hand_over_slowly(false).await,
                 Ambush::HandoverToTheDead => transaction.hand_over_slowly(true).await,
                 Ambush::Recall => transaction.client.recall_in_every_way().await,
-                Ambush::StrandChain | Ambush::OutstayInSql => unreachable!("it takes SQL"),
+                Ambush::StrandChain | Ambush::OutstayInSql | Ambush::WakeFrozen => {
+                    unreachable!("it takes SQL")
+                }
             }
         })
         .await;

@@ -76,7 +76,8 @@ impl IdealNode {
                 let (config, mut switch) = (self.config.clone(), Switch::new(1));
                 switch.confirmations.machine = self.machine;
                 let pushdown = (self.pushdown)();
-                self.node = Some(LiveShard::of_node(config, Arc::new(switch), to, 0, pushdown, now));
+                self.node =
+                    Some(LiveShard::of_node(config, Arc::new(switch), to, 0, pushdown, now));
             }
             (
                 Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),

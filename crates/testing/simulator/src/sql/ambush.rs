@@ -10,7 +10,7 @@ use crate::client::{await_eviction, until};
 use crate::network::{Place, Route};
 use crate::random::Random;
 use crate::tasks::Handle;
-use crate::time::{millis, seconds};
+use crate::time::{Clock, millis, seconds};
 use crate::world::World;
 
 const FOLLOWERS: usize = 16;
@@ -51,6 +51,48 @@ pub async fn outstay(world: Handle, process: usize) {
         let answer = holder.query("select count(*) from rates").await;
         holder.require(answer.is_err(), "exclusion", || "it has lost its lock".to_owned());
     }
+}
+
+/// A session has a row lock when its machine is frozen, and asks for the row again when that wakes with its lease.
+pub async fn wake_frozen(world: Handle, process: usize) {
+    let (machine, others) = world.with(|world| {
+        let machine = world.machine_with(process);
+        let others = world.staying_nodes().into_iter().filter(|it| !machine.contains(it));
+        (machine.clone(), Vec::from_iter(others))
+    });
+    let (Some(me), Some(&other)) = (world.with(|it| it.incarnation_in(process)), others.first())
+    else {
+        return;
+    };
+    let [mut reader, mut writer] = [process, other].map(|process| {
+        let mut client = Client::new(world.clone(), process);
+        (client.is_patient, client.workload.fee_percent) = (true, 100);
+        client
+    });
+    let read_twice = async |reader: &mut Client| {
+        let read = "select id, version, balance from accounts where id = $1";
+        let collector = reader.workload.accounts as i64;
+        reader.query("begin").await?;
+        reader.account(sql(format!("{read} for share"), [collector])).await?;
+        let routes = world.with(|world| {
+            world.set_rates(&machine, 0);
+            world.cut_machine(&machine)
+        });
+        await_eviction(&world, me).await;
+        writer.attempt(async |it| it.work(Job::Transfer(Style::Pipeline)).await).await;
+        world.with(|world| world.set_rates(&machine, Clock::EXACT));
+        let (news, delay) = (world.clone(), reader.random.millis(5..=2000));
+        world.spawn(None, async move {
+            news.sleep(delay).await;
+            news.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
+        });
+        let asked = reader.now();
+        let again = reader.account(sql(read, [collector])).await?;
+        reader.saw(asked, Vec::from_iter(again), false);
+        reader.query("rollback").await
+    };
+    reader.attempt(read_twice).await;
+    world.sleep(seconds(2)).await;
 }
 
 /// The records of a chain pile up at a sequencer that can't sync, and die with it. The followers' own

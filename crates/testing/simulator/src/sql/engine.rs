@@ -4,7 +4,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, TreeId};
-use tidepool_txn::{Arrivals, Cost, Engine, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{
+    Arrivals, Cost, Engine, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock,
+};
 
 use crate::history::Brief;
 use crate::program::Program;
@@ -49,7 +51,8 @@ impl Engine for SimulatedEngine {
         context: &mut Context<'_>,
     ) -> Poll<Result<(), EngineError>> {
         let waker = context.waker();
-        let progress = self.call(|node, now| node.poll_confirmation(self.thread, now, arrivals, waker));
+        let progress =
+            self.call(|node, now| node.poll_confirmation(self.thread, now, arrivals, waker));
         progress.unwrap_or(Poll::Pending)
     }
 

@@ -23,7 +23,7 @@ mod turnstile;
 use std::collections::BTreeMap;
 use std::task::Waker;
 
-pub use ambush::{outstay, strand_a_chain};
+pub use ambush::{outstay, strand_a_chain, wake_frozen};
 pub use audit::audit;
 pub use check::check;
 pub use client::Client;
