@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 906: 877 fixed, 9 refused, 7 left, 13 no bug.
+Of 908: 879 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -213,6 +213,7 @@ Of 906: 877 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [`clock_timestamp()` went backwards from one holder of a row to the next](clock-goes-back-under-a-lock.md) | fixed |
+| wrong | [After all nodes had restarted, a row's next holder read an earlier time than its last](clock-went-back-after-a-full-restart.md) | fixed |
 | wrong | [A CALL that had committed was told to retry](committed-but-told-to-retry.md) | fixed |
 | wrong | [A COPY that committed by itself left its id and its notifications behind](copy-bypasses-the-commit.md) | fixed |
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
@@ -734,6 +735,7 @@ Of 906: 877 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [A session got only 57014, though its advisory locks had gone to another](cancel-hid-the-loss-of-advisory-locks.md) | fixed |
+| wrong | [A machine that was frozen with its clocks answered from its old cache](frozen-machine-served-stale-reads.md) | fixed |
 | wrong | [A paused machine served old reads though its time of day had been set right](lease-ignored-the-time-of-day.md) | fixed |
 | wrong | [An unknown outcome left a session half changed](unknown-outcome-left-the-session-half-changed.md) | fixed |
 | stop | [Advisory locks used up a node's descriptors](advisory-locks-used-up-descriptors.md) | fixed |

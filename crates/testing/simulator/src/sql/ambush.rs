@@ -78,21 +78,26 @@ pub async fn wake_frozen(world: Handle, process: usize) {
             world.set_rates(&machine, 0);
             world.cut_machine(&machine)
         });
+        let (is_written, delay) = (Rc::new(Cell::new(false)), reader.random.millis(5..=2000));
+        let thaw = (world.clone(), machine.clone(), is_written.clone());
+        world.spawn(None, async move {
+            let (world, machine, is_written) = &thaw;
+            // It gives up if the writer waits for a client of the frozen machine, such as one that has prepared a transaction.
+            until(world, |_| is_written.get()).await;
+            world.with(|world| world.set_rates(machine, Clock::EXACT));
+            world.sleep(delay).await;
+            world.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
+        });
         await_eviction(&world, me).await;
         writer.attempt(async |it| it.work(Job::Transfer(Style::Pipeline)).await).await;
-        world.with(|world| world.set_rates(&machine, Clock::EXACT));
-        let (news, delay) = (world.clone(), reader.random.millis(5..=2000));
-        world.spawn(None, async move {
-            news.sleep(delay).await;
-            news.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
-        });
+        is_written.set(true);
         let asked = reader.now();
         let again = reader.account(sql(read, [collector])).await?;
         reader.saw(asked, Vec::from_iter(again), false);
         reader.query("rollback").await
     };
     reader.attempt(read_twice).await;
-    world.sleep(seconds(2)).await;
+    world.sleep(millis(2100)).await;
 }
 
 /// The records of a chain pile up at a sequencer that can't sync, and die with it. The followers' own
