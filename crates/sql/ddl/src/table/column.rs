@@ -548,6 +548,10 @@ impl Ddl<'_> {
             }
             let is_inverted = index.is_inverted();
             for part in &mut index.parts {
+                // Its operator class may now be of its own type.
+                if let Some(position) = part.written_column(table) {
+                    part.source = IndexSource::Column(position);
+                }
                 part.data_type = match &part.source {
                     IndexSource::Column(column) => table.column(*column).data_type.clone(),
                     IndexSource::Expression(text) => {
