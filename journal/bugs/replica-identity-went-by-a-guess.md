@@ -9,7 +9,7 @@ Found by tests of [the last fix](empty-partition-needs-no-replica-identity.md): 
 
 **Fix.** Each run decides with its values (`plan/unfit_partitions.rs`). It splits ORs and lists into cases, drops those that contradict themselves, and prunes by the rest.
 Of 1,200 random writes to empty tables, PostgreSQL 15 refused 718, and we refuse 509 of those and no other. The rest have conditions by which PostgreSQL might prune and we can't,
-such as a subquery or a join with VALUES. (NOT IN, functions of the key and the like were added later: of 3,344 that PostgreSQL 18 refused in another draw, `d6ca74a0` ran 2,163.) They fail only at a row of the partition, so no such row is ever written.
+such as a subquery or a join with VALUES. (NOT IN, functions of the key and the like were added later. Of 3,924 that PostgreSQL 18 refused in a harder draw, `d6ca74a0` ran 2,643, and 578 still run. None of the 1,026 others gets 55000.) They fail only at a row of the partition, so no such row is ever written.
 
 **Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`.
 
