@@ -90,6 +90,19 @@ shortcuts! {
     FreshRows = fresh_rows, ON, Live;
     /// A foreign key's check is left to the lock that usually follows it.
     LateChecks = late_checks, ON, Live;
+    /// A request goes on assuming after a wait for a row, if a second run could go on from the locks that it has.
+    // These six end the collapses of hot rows, and are off until they have been reviewed: journal/no-slow-mode.md.
+    PremisesAfterWaits = premises_after_waits, OFF, Live;
+    /// An increment that can't be assumed still shares its row, if the commit comes straight after it.
+    LastIncrements = last_increments, OFF, Live;
+    /// The limits of chains grow with the time of a round trip.
+    MeasuredPatience = measured_patience, OFF, Live;
+    /// A quiet row trusts forecasts once a follower has waited there for a few rounds.
+    LateTrust = late_trust, OFF, Live;
+    /// A shard with many commits keeps its batches, though one of them passes on a hot row.
+    SteadyBatches = steady_batches, OFF, Live;
+    /// The empty leaves of a busy tail stay for as long as rows move towards them.
+    PatientTails = patient_tails, OFF, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

@@ -3,16 +3,20 @@
 //! A tail gains hundreds of leaves a second, so any copy of their parent is stale at once. The node
 //! that makes them tells everyone instead, and this is where the newest are kept. Like all routes
 //! they may be stale, and then lead to the left of the right leaf.
+//!
+//! It is also where a shard sees a tail move, as rows reach its own leaves there. Those further on are not retired meanwhile:
+//! their rows would all detour to one heir, which slows the tail, so that more leaves are retired.
 
 use std::time::Duration;
 
-use tidepool_base::{Key, Moment, PageId, TreeId};
+use tidepool_base::{Key, Moment, PageId, Shortcut, TreeId};
 use tidepool_btree::{Link, Position};
 
-/// A tail that has had no new batch for this long is found through its parents again.
+/// A tail that has neither moved nor had a new batch for this long is found through its parents again.
 const LIFETIME: Duration = Duration::from_secs(1);
 /// Or for so many times as long as the last one took to come.
 const INTERVALS_AWAITED: u32 = 3;
+const LONGEST_LIFETIME: Duration = Duration::from_secs(10);
 /// A new batch comes while rows go into the one before, and stragglers into the one before that.
 const BATCHES_KEPT: usize = 3;
 
@@ -24,7 +28,11 @@ struct Tail {
     /// Neighbours, from left to right.
     links: Vec<Link>,
     end: Option<Key>,
+    /// The start of the furthest of this shard's leaves that rows have reached.
+    reached: Key,
+    /// When the last batch came, and when it did or rows reached another leaf.
     heard: Moment,
+    moved: Moment,
     lifetime: Duration,
 }
 
@@ -42,6 +50,7 @@ impl LeavesAhead {
         let known = self.0.iter().position(|tail| tail.covers(page.tree, &links[0].start));
         let interval = known.map_or(Duration::ZERO, |index| now - self.0[index].heard);
         let lifetime = LIFETIME.max(interval * INTERVALS_AWAITED);
+        let reached = known.map(|index| self.0[index].reached.clone());
         if let Some(Tail { links: mut older, .. }) = known.map(|index| self.0.swap_remove(index))
             && older.last().is_some_and(|last| last.page == page.number)
         {
@@ -49,7 +58,35 @@ impl LeavesAhead {
             older.append(&mut links);
             links = older;
         }
-        self.0.push(Tail { tree: page.tree, links, end, heard: now, lifetime });
+        let reached = reached.unwrap_or_default();
+        self.0.push(Tail {
+            tree: page.tree,
+            links,
+            end,
+            reached,
+            heard: now,
+            moved: now,
+            lifetime,
+        });
+    }
+
+    /// For a leaf of this shard's that has been written.
+    #[inline]
+    pub fn note_rows(&mut self, tree: TreeId, start: &Key, now: Moment) {
+        let is_further = |tail: &&mut Tail| tail.covers(tree, start) && tail.reached < *start;
+        if let Some(tail) = self.0.iter_mut().find(is_further)
+            && Shortcut::PatientTails.is_on()
+        {
+            tail.lifetime =
+                tail.lifetime.max((now - tail.moved) * INTERVALS_AWAITED).min(LONGEST_LIFETIME);
+            (tail.reached, tail.moved) = (start.clone(), now);
+        }
+    }
+
+    /// Whether rows are on their way to the leaf that starts here.
+    pub fn expects_rows(&self, tree: TreeId, start: &Key) -> bool {
+        let is_moving = |tail: &Tail| !tail.reached.is_empty() && tail.reached < *start;
+        self.0.iter().any(|tail| tail.covers(tree, start) && is_moving(tail))
     }
 
     #[inline]
@@ -66,6 +103,6 @@ impl LeavesAhead {
     }
 
     pub fn expire(&mut self, now: Moment) {
-        self.0.retain(|tail| now - tail.heard < tail.lifetime);
+        self.0.retain(|tail| now - tail.moved < tail.lifetime);
     }
 }

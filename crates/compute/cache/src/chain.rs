@@ -61,8 +61,9 @@ pub enum Tail<'chain> {
 
 impl Chain {
     /// `queue` is how many others wait for the row.
-    pub fn tail(&self, queue: usize) -> Tail<'_> {
-        let credit = self.credit.saturating_add(CREDIT_TO_TRUST_FORECASTS.min(2 * queue as i32));
+    pub fn tail(&self, queue: usize, is_stuck: bool) -> Tail<'_> {
+        let advance = if is_stuck { CREDIT_TO_TRUST_FORECASTS } else { 2 * queue as i32 };
+        let credit = self.credit.saturating_add(CREDIT_TO_TRUST_FORECASTS.min(advance));
         let trusts_forecasts =
             self.credit >= 0 && credit >= CREDIT_TO_TRUST_FORECASTS.max(self.len() as i32);
         match self.writers.back() {

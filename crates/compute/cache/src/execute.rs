@@ -288,6 +288,9 @@ impl PageCache {
                 changed_at = inner.remove(&link).then_some(None);
             }
             Action::Retire { .. } => {
+                if self.router.routes.ahead.expects_rows(id.tree, &page.range.start) {
+                    self.pool.owned[index].contents.usage.await_rows(self.site.now);
+                }
                 if let Some(link) =
                     self.pool.retire(&mut self.site, &mut self.loads, index, operation)
                 {
@@ -303,6 +306,9 @@ impl PageCache {
             }
         }
 
+        if changed_at.flatten().is_some() {
+            self.router.routes.ahead.note_rows(id.tree, &page.range.start, self.site.now);
+        }
         traces.written_at = traces.written_at.max(changed_at.flatten().unwrap_or_default());
 
         let mut takers = Vec::new();

@@ -805,15 +805,19 @@ impl LockTable {
         LockTable { locks: Held { rows, gaps }, ..LockTable::default() }
     }
 
-    /// Lets the deleters go ahead that have waited long enough for their absentees.
-    pub fn give_up_on_absentees(&mut self, leaf: &Leaf, outbox: &mut Outbox) {
+    /// Lets the deleters go ahead that have waited long enough for their absentees, and the followers on rows that seem stuck.
+    pub fn wake_overdue(&mut self, leaf: &Leaf, outbox: &mut Outbox) {
         let is_overdue = |waiter: &Waiter| waiter.absentees > 0 && waiter.age >= DELETER_PATIENCE;
         let everything = KeyRange::default();
         let rows = self.locks.rows.range(&everything);
-        let overdue = rows.filter(|(_, row)| row.waiters.iter().any(is_overdue));
+        let overdue =
+            rows.filter(|(_, row)| row.waiters.iter().any(is_overdue) || row.seems_stuck());
         for key in overdue.map(|(key, _)| Key::from(&key[..])).collect::<Vec<_>>() {
             let row = self.locks.rows.get_mut(&key).expect("it was just seen");
-            row.waiters.iter_mut().for_each(|waiter| waiter.absentees = 0);
+            row.is_stuck |= row.seems_stuck();
+            if row.waiters.iter().any(is_overdue) {
+                row.waiters.iter_mut().for_each(|waiter| waiter.absentees = 0);
+            }
             self.settle(&key, leaf, outbox);
         }
     }

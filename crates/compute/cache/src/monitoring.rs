@@ -61,7 +61,7 @@ impl Pool {
         self.contended.retain(|page| {
             let Some(owned) = self.owned.get_mut(page) else { return false };
             if let Some(leaf) = owned.contents.page.leaf() {
-                owned.contents.locks.give_up_on_absentees(leaf, &mut site.outbox);
+                owned.contents.locks.wake_overdue(leaf, &mut site.outbox);
             }
             let has_overtakers = owned.contents.locks.resume_overdue_overtakers(&mut site.outbox);
             let waiters = owned.contents.locks.report_waits(&mut waits);

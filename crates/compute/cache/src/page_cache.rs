@@ -233,7 +233,7 @@ impl PageCache {
             self.pool.write_due_pages(&mut self.site);
             self.pool.tidy(&self.site);
             self.tidy_intents();
-            self.splits.tails.watch_tails(&self.site, &mut self.pool);
+            self.splits.tails.watch_tails(&self.site, &mut self.pool, &self.router.routes.ahead);
             self.router.routes.ahead.expire(self.site.now);
             self.site.owner_hints.shrink();
             self.router.routes.shrink_to(self.site.config.cache_bytes / 4);

@@ -18,6 +18,8 @@ use crate::report::Obstacle;
 
 /// A shorter queue keeps the order of arrival.
 const LEAST_WAITERS_FOR_COHORTS: usize = 12;
+/// Each takes a round trip at least, and a holder that waits for no one begins its commit in two.
+const REPORTS_UNTIL_STUCK: u32 = 3;
 
 /// One grant. A transaction may have several on a key, and can give up each alone.
 #[derive(Debug, Serialize, Deserialize)]
@@ -138,6 +140,9 @@ pub struct RowLocks {
     pub has_had_queue: bool,
     pub has_had_deleter: bool,
     pub has_stand_ins: bool,
+    /// From when a follower has waited long, until no one waits: see [`Self::seems_stuck`].
+    #[serde(skip)]
+    pub is_stuck: bool,
 }
 
 impl RowLocks {
@@ -178,7 +183,7 @@ impl RowLocks {
             }
             Premise::Successor { forecast, may_follow, .. } => {
                 let is_forecast = self.chain.ends_in_forecast();
-                let (row, predecessor) = match self.chain.tail(self.waiters.len()) {
+                let (row, predecessor) = match self.chain.tail(self.waiters.len(), self.is_stuck) {
                     Tail::Committed => (committed(key, leaf), None),
                     Tail::Offered(offer, row) if *may_follow && !self.chain.has(transaction) => {
                         (LockedRow { row: Some(row.clone()), changed: Timestamp::MAX }, Some(offer))
@@ -261,6 +266,19 @@ impl RowLocks {
                 holder.turn = Turn::Stamped;
             }
         }
+    }
+
+    /// A quiet row trusts no forecast, so a follower waits there until the holder commits. But by way of other rows the holder
+    /// may be following it. No one sees that cycle, and every chain that it touches stands still until someone's patience ends.
+    /// So the row comes to trust forecasts. A cycle is then one of followers alone, which the sequencer breaks at once.
+    pub fn seems_stuck(&self) -> bool {
+        let has_waited_long = |waiter: &Waiter| {
+            waiter.age >= REPORTS_UNTIL_STUCK
+                && matches!(waiter.want().premise, Premise::Successor { .. })
+        };
+        !self.is_stuck
+            && self.waiters.front().is_some_and(has_waited_long)
+            && Shortcut::LateTrust.is_on()
     }
 
     /// Besides a writer that is about to be granted the row.
@@ -398,6 +416,7 @@ impl RowLocks {
             }
         }
         self.drop_idle_stand_ins();
+        self.is_stuck &= !self.waiters.is_empty();
         if !self.waiters.is_empty() {
             for holder in self.holders.iter_mut().filter(|it| it.mode.writes() && !it.is_hastened) {
                 holder.is_hastened = true;

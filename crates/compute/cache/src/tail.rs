@@ -13,13 +13,14 @@
 //! All those steps are round trips. So on a slow network every time here is stretched, by how long a split takes.
 //!
 //! These are ordinary splits, at keys that no row has yet. So a wrong guess costs only time: a leaf
-//! that overflows splits again, and one that stays empty is retired after a second.
+//! that overflows splits again, and one that stays empty is retired a second after the tail has stopped (`ahead.rs`).
 
 use std::time::Duration;
 
 use tidepool_base::{Key, Moment, PageId, Shortcut};
 use tidepool_btree::{Link, Page, ROOT, Stride};
 
+use crate::ahead::LeavesAhead;
 use crate::config::Placement;
 use crate::message::Message;
 use crate::pool::Pool;
@@ -174,7 +175,7 @@ impl Tails {
     }
 
     /// A step of upkeep: asks for the next batch wherever the rows have reached a scout.
-    pub fn watch_tails(&mut self, site: &Site, pool: &mut Pool) {
+    pub fn watch_tails(&mut self, site: &Site, pool: &mut Pool, ahead: &LeavesAhead) {
         let (now, mut due) = (site.now, Vec::new());
         self.0.retain_mut(|batch| {
             let owned = &pool.owned;
@@ -185,7 +186,8 @@ impl Tails {
             };
             let scout = &scout.contents.page;
             if batch.is_reached || !scout.has_keys() {
-                return now - batch.made < batch.next.stretched(PATIENCE);
+                return now - batch.made < batch.next.stretched(PATIENCE)
+                    || ahead.expects_rows(batch.last.tree, &owned[last].contents.page.range.start);
             }
             let Some(next) = batch.next.adjusted(site, pool, scout) else { return false };
             (batch.next, batch.is_reached) =

@@ -87,6 +87,12 @@ impl Usage {
         }
     }
 
+    /// Keeps the page from being retired until the present window ends, at least.
+    pub fn await_rows(&mut self, now: Moment) {
+        self.roll(now);
+        self.windows_to_await_rows = self.windows_to_await_rows.max(1);
+    }
+
     /// The same habits, for a piece of a page that has split.
     pub fn inherited(&self, now: Moment) -> Usage {
         Usage {

@@ -1,27 +1,90 @@
-//! How long a writer in a chain waits for a lock, before it suspects that it is waiting for one of its
-//! own followers and withdraws its offers.
+//! How long the parts of a chain wait for each other.
 //!
+//! A writer that waits for a lock comes to suspect that it is waiting for one of its own followers, and withdraws its offers.
 //! Under overload everything takes longer. With a fixed limit all writers would then withdraw, all
-//! followers would run again, and the overload would feed itself.
+//! followers would run again, and the overload would feed itself. So the limit follows the usual commit.
+//!
+//! That includes waits for predecessors, which the limit itself bounds. So it has a ceiling, as the sequencer's times do. Each
+//! is a number of *trips*: the time of the quickest recent commit, which has waited for nothing but the network and a sync.
 
 use std::time::Duration;
 
+use tidepool_base::{Moment, Shortcut, planted};
+
 const LEAST: Duration = Duration::from_millis(25);
-const MOST: Duration = Duration::from_millis(200);
 const COMMITS_TO_WAIT: u32 = 8;
+const MOST_TRIPS_TO_WAIT: u32 = 25;
+/// On a quicker network, the scheduler's delays count for more than the trips.
+const SHORTEST_TRIP: Duration = Duration::from_millis(8);
+/// A slower commit is a stall, and no measure of anything.
+const LONGEST_TRIP: Duration = Duration::from_millis(150);
+const TRIP_WINDOW: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Patience {
     /// A moving average.
     usual_commit: Duration,
+    /// The quickest commit of this window, and of the last one that had any.
+    quickest: [Duration; 2],
+    window_end: Moment,
 }
 
 impl Patience {
+    /// For any commit, from when its record was sent until that was durable.
+    pub fn note_logged(&mut self, now: Moment, took: Duration) {
+        if now >= self.window_end {
+            (self.quickest, self.window_end) = ([took, self.quickest[0]], now + TRIP_WINDOW);
+        }
+        self.quickest[0] = self.quickest[0].min(took);
+    }
+
+    /// For one that went by way of the sequencer.
     pub fn note_commit(&mut self, took: Duration) {
-        self.usual_commit = (self.usual_commit * 31 + took.min(MOST)) / 32;
+        let took = took.min(self.trips(MOST_TRIPS_TO_WAIT));
+        self.usual_commit = (self.usual_commit * 31 + took) / 32;
+    }
+
+    pub fn trips(&self, count: u32) -> Duration {
+        self.trip().max(SHORTEST_TRIP) * count
+    }
+
+    fn trip(&self) -> Duration {
+        match Shortcut::MeasuredPatience.is_on() && !planted!(chains_have_fixed_limits) {
+            true => self.quickest[0].min(self.quickest[1]).min(LONGEST_TRIP),
+            false => Duration::ZERO,
+        }
     }
 
     pub fn for_lock(&self) -> Duration {
-        (self.usual_commit * COMMITS_TO_WAIT).clamp(LEAST, MOST)
+        (self.usual_commit * COMMITS_TO_WAIT).clamp(LEAST, self.trips(MOST_TRIPS_TO_WAIT))
+    }
+
+    /// For one whose followers would go with it. The average is slow to learn of a network that has become slower.
+    pub fn for_offer(&self) -> Duration {
+        self.for_lock().max(self.trip() * COMMITS_TO_WAIT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::Shortcuts;
+
+    use super::*;
+
+    #[test]
+    fn the_ceiling_follows_the_quickest_commit_and_not_the_queue() {
+        let _on = Shortcuts::DEFAULT.with(Shortcut::MeasuredPatience, true).set_for_thread();
+        let (mut patience, mut now) = (Patience::default(), Moment::ZERO);
+        let mut after_commits_of = |millis: [u64; 2]| {
+            for took in millis.map(Duration::from_millis).into_iter().cycle().take(400) {
+                now += Duration::from_millis(10);
+                patience.note_logged(now, took);
+                patience.note_commit(took);
+            }
+            patience.for_offer().as_millis()
+        };
+        assert_eq!(after_commits_of([1, 5000]), 200);
+        assert_eq!(after_commits_of([70, 5000]), 1750);
+        assert_eq!(after_commits_of([1, 1]), 25);
     }
 }

@@ -161,7 +161,7 @@ impl Services {
 
     pub fn forward_cache_messages(&mut self) {
         for (to, message) in self.cache.outbox().messages.drain(..) {
-            if message.passes_on_hot_row() {
+            if message.passes_on_hot_row() && !self.traffic.forbids_hurry() {
                 self.outbox.messages.hurry(self.now);
             }
             self.outbox.messages.send(to, Message::Cache(message));
@@ -170,7 +170,9 @@ impl Services {
 
     /// Others are queued behind this shard for a hot row.
     pub fn hurry(&mut self) {
-        self.outbox.messages.hurry(self.now);
+        if !self.traffic.forbids_hurry() {
+            self.outbox.messages.hurry(self.now);
+        }
     }
 
     pub fn request_stamps(&mut self) {

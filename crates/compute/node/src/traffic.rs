@@ -76,6 +76,12 @@ impl Traffic {
             || self.operations.value * siblings as f32 >= least && !Shortcut::SeemIdle.is_on()
     }
 
+    /// Whether it has so many commits that a hurry for one would cost all the others their batches.
+    pub fn forbids_hurry(&self) -> bool {
+        (self.commits.value > MOST_THIN_COMMITS || Shortcut::SeemCrowded.is_on())
+            && Shortcut::SteadyBatches.is_on()
+    }
+
     pub fn favours_waivers(&self) -> bool {
         Shortcut::Waivers.is_on()
             && !self.is_backlogged

@@ -189,6 +189,10 @@ impl<'a> Connection<'a> {
         }
         let unread = self.input.unread();
         let sequel = if kind == b'B' { Sequel::of(unread, length) } else { Sequel::Unknown };
+        self.session.look_ahead(|| match sequel {
+            Sequel::Run { .. } => frontend::following(&unread[length + sequel.length()..]),
+            _ => tidepool_session::Following::Unknown,
+        });
         let message = &self.input.take(length + sequel.length())[..length];
         let next = match to_replay {
             Some(rest) => Ok(Next::Replay(rest)),

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tidepool_session::Formats;
+use tidepool_session::{Following, Formats};
 use tidepool_types::{Encoding, Oid, Result, SqlError, bail, sql_error};
 
 /// Room for the largest row in hexadecimal, and then some.
@@ -136,6 +136,26 @@ pub fn only_prepares(mut input: &[u8]) -> bool {
         input = input.get(length..).unwrap_or_default();
     }
     is_sync(input)
+}
+
+/// For the input behind a statement's Execute.
+pub fn following(input: &[u8]) -> Following<'_> {
+    let first = header(input).ok().flatten().and_then(|(_, length)| input.split_at_checked(length));
+    let statement_run_by = |input| {
+        let mut bind = Reader(is_bind_and_execute(input).then(|| &input[HEADER_BYTES..])?);
+        bind.string().and_then(|_| bind.string()).ok()
+    };
+    match first.map(|(message, rest)| (message[0], message, rest)) {
+        Some((b'S', ..)) => Following::End,
+        Some((b'B', ..)) => statement_run_by(input).map_or(Following::Unknown, Following::Prepared),
+        Some((b'P', parse, rest)) => match decode(parse) {
+            Ok(Message::Parse { name, text, .. }) if statement_run_by(rest) == Some(name) => {
+                Following::Text(text)
+            }
+            _ => Following::Unknown,
+        },
+        _ => Following::Unknown,
+    }
 }
 
 pub fn is_sync(input: &[u8]) -> bool {

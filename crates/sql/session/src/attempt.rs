@@ -31,6 +31,8 @@ pub(crate) struct Attempt {
     guesser: Option<Rc<Parsed>>,
     /// The transaction is open, and its next statement is the first after the rerun point.
     is_resuming: bool,
+    /// Of the statement that is about to begin: see `lookahead.rs`.
+    pub is_commit_next: bool,
     /// The transaction has guessed wrong once.
     has_missed: bool,
     /// It failed as its output was about to be sent. An error can't come after that ReadyForQuery, so
@@ -45,7 +47,8 @@ pub(crate) struct Attempt {
     script: Option<tidepool_txn::Script>,
     /// The rows that earlier runs have waited for.
     pub awaited: Vec<tidepool_txn::Awaited>,
-    /// When the rehearsal began. So does the next run, or `now()` would spoil its forecasts.
+    /// When the rehearsal began. So does the next run, or `now()` would spoil its forecasts. The same goes
+    /// for a run that has waited, and whose locks the next inherits.
     pub rehearsed_at: Option<i64>,
 }
 
@@ -183,7 +186,9 @@ impl Attempt {
         } else {
             mark!(rerun_after_a_wrong_premise);
             self.has_missed = true;
-            if let Some(guesser) = self.guesser.take() {
+            // All clients of the thread share the doubt, and a failed predecessor says nothing about their guesses.
+            let is_at_fault = !cause.engine.is_some_and(may_guess_again);
+            if let Some(guesser) = self.guesser.take().filter(|_| is_at_fault) {
                 guesser.doubt.set(guesser.doubt.get().saturating_add(DOUBT_PER_MISS));
             }
         }

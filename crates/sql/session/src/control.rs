@@ -78,6 +78,7 @@ impl Session {
         if self.can_rerun() && self.attempt.should_resume(statement) {
             self.transaction().speculate();
         }
+        self.pass_on_lookahead(statement);
         Ok(self.transaction().breathe().await?)
     }
 

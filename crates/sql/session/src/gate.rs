@@ -177,7 +177,10 @@ impl Session {
             self.alarm.interrupt.clear();
             self.alarm.has_waited.set(true);
         }
-        self.attempt.rehearsed_at = self.attempt.script().map(|_| self.context.transaction_time);
+        let goes_on = !self.attempt.is_midway()
+            && transaction.as_ref().is_some_and(Transaction::has_assumed_after_wait);
+        let keeps_time = goes_on || self.attempt.script().is_some();
+        self.attempt.rehearsed_at = keeps_time.then_some(self.context.transaction_time);
 
         let rerun_point = self.attempt.rerun_point.take().expect("it can run again");
         self.restore(&rerun_point).await;

@@ -9,6 +9,7 @@ use tidepool_query::{Host, Reading};
 use tidepool_types::{Result, Type, Value};
 
 use crate::literals::{self, Literal, Literals};
+use crate::lookahead::Following;
 use crate::rows::{Caller, Sink};
 use crate::statement::{Action, Parsed, Statement, StatementCache, in_characters};
 use crate::{Formats, Outcome, Prepared, Session};
@@ -117,6 +118,11 @@ impl Session {
             tokio::task::yield_now().await;
             self.interrupt().check()?;
         }
+        self.look_ahead(|| match script.steps.get(index + 1) {
+            Some(next) if next.statement.parsed.is_commit() => Following::Text("commit"),
+            Some(_) => Following::Unknown,
+            None => Following::End,
+        });
         let (step, before) = (&script.steps[index], self.tally());
         let outcome = self.alarm.clone().watch(pin!(self.run_step(step, &script.text))).await;
         self.attempt.count_statement();

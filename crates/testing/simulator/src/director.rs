@@ -7,7 +7,7 @@ use crate::client::{Ambush, Client, Job, audit};
 use crate::faults::Saboteur;
 use crate::full::{Trial, change_stores};
 use crate::random::Random;
-use crate::shape::{Shape, Stack, Weather};
+use crate::shape::{Load, Shape, Stack, Weather};
 use crate::sql;
 use crate::tasks::Handle;
 use crate::time::{NEVER, millis, seconds};
@@ -38,9 +38,10 @@ impl Director {
             self.shape.stack == Stack::Full && self.shape.stores > tidepool_store_client::COPIES;
         let growth = grows
             .then(|| self.world.spawn(None, change_stores(self.world.clone(), self.random.fork())));
-        match self.shape.is_steady {
-            true => self.demand_the_same_rate_after_trouble().await?,
-            false => self.make_trouble().await,
+        match self.shape.load {
+            Load::Rushes => self.make_trouble().await,
+            Load::Steady => self.demand_the_same_rate_after_trouble().await?,
+            Load::Payday => sql::demand_a_lasting_rate(&self.world, &mut self.random).await?,
         }
         for ambush in self.shape.ambushes.clone() {
             self.boot_nodes().await;

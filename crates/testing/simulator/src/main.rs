@@ -44,6 +44,9 @@ struct Arguments {
     /// Let the faults strike a steady load of SQL, and demand that its rate comes back
     #[arg(long, conflicts_with_all = ["sql", "chains", "spills"])]
     steady: bool,
+    /// Let a crowd of transfers meet on a slow network, and demand that their rate lasts
+    #[arg(long, conflicts_with_all = ["sql", "chains", "spills", "steady"])]
+    payday: bool,
     /// Turn shortcuts, as in "all=off,escrow=on", or let each seed draw its own with "random"
     #[arg(long, value_name = "CHANGES", value_parser = shortcuts, conflicts_with = "hunt")]
     shortcuts: Option<String>,
@@ -52,7 +55,7 @@ struct Arguments {
     plant: Option<Bug>,
     /// Find a seed that catches each of these planted bugs, or of all: a remembered one, or else one of 5000
     #[arg(long, value_name = "BUG", value_parser = Bug::named, num_args = 0..)]
-    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "steady", "like"])]
+    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "steady", "payday", "like"])]
     hunt: Option<Vec<Bug>>,
     /// Write the seeds that the hunt finds into planted-bugs.txt
     #[arg(long, requires = "hunt")]
@@ -74,6 +77,7 @@ impl Arguments {
             _ if self.chains => shape.with_chains(),
             _ if self.spills => shape.with_spills(),
             _ if self.steady => shape.with_steady_load(),
+            _ if self.payday => shape.with_payday(),
             _ if self.sql => shape.with_sql(),
             Some(bug) => bug.plant(shape),
             None => shape,

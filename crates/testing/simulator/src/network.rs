@@ -125,13 +125,15 @@ struct Link {
 pub struct Network {
     links: Vec<Link>,
     latency: Latency,
+    /// What every message takes besides.
+    pub distance: Duration,
     random: Random,
 }
 
 impl Network {
     pub fn new(latency: Latency, random: Random) -> Network {
         let links = std::iter::repeat_with(Link::default).take(PLACES * PLACES).collect();
-        Network { links, latency, random }
+        Network { links, latency, distance: Duration::ZERO, random }
     }
 
     fn link(&mut self, route: Route) -> &mut Link {
@@ -139,7 +141,7 @@ impl Network {
     }
 
     pub fn delay(&mut self, route: Route) -> Duration {
-        self.latency.draw(&mut self.random) + self.link(route).extra_delay
+        self.latency.draw(&mut self.random) + self.distance + self.link(route).extra_delay
     }
 
     /// For packets that lie in a socket. However far they have come, they don't travel again.

@@ -69,7 +69,7 @@ impl Bug {
         let (seeds, description) = (seeds.collect::<Option<_>>()?, fields.next()?);
         let bug = Bug { name, mode, seeds, description };
         let (clients, shortcuts) = bug.clients_and_shortcuts();
-        let is_mode = ["engine", "chains", "sql", "spills", "steady", "fuzzer", "stores"]
+        let is_mode = ["engine", "chains", "sql", "spills", "steady", "payday", "fuzzer", "stores"]
             .contains(&clients)
             && Shortcuts::DEFAULT.changed(shortcuts).is_ok();
         (is_mode && !description.is_empty()).then_some(bug)
@@ -92,6 +92,7 @@ impl Bug {
             "sql" => shape.with_sql(),
             "spills" => shape.with_spills(),
             "steady" => shape.with_steady_load(),
+            "payday" => shape.with_payday(),
             _ => shape,
         };
         shape.planted = Some(self.name);

@@ -7,7 +7,7 @@ use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_membership::Death;
 use tidepool_node::LiveShard;
-use tidepool_txn::{Arrivals, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{Arrivals, Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::ideal::Renewal;
 use crate::network::{Packet, Place};
@@ -77,6 +77,7 @@ pub trait Program {
 
     fn schema_version(&mut self, thread: usize) -> SchemaVersion;
     fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool;
+    fn cost(&mut self, thread: usize, id: TransactionId) -> Cost;
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool;
     /// For what only a whole shard does.
     fn whole_shard(&mut self, _thread: usize) -> Option<&mut tidepool_node::Shard> {

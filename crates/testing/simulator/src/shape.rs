@@ -81,8 +81,16 @@ pub struct Shape {
     pub(crate) workload: Workload,
     /// If there is one, the clients do this, and `workload` only sets their pace.
     pub(crate) sql: Option<sql::Workload>,
+    pub(crate) load: Load,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Load {
+    Rushes,
     /// The faults strike a steady load, whose rate must come back.
-    pub(crate) is_steady: bool,
+    Steady,
+    /// There are no faults, and the rate must last.
+    Payday,
 }
 
 #[derive(Clone, Debug)]
@@ -184,7 +192,7 @@ impl Shape {
             },
             workload: Workload::draw(random, seed, nodes),
             sql: None,
-            is_steady: false,
+            load: Load::Rushes,
         }
     }
 
@@ -215,13 +223,26 @@ impl Shape {
         let mut shape = self.with_sql();
         let random = &mut Random::new(shape.seed.rotate_left(40) ^ 8);
         shape.sql = shape.sql.map(|workload| workload.with_only_pings(random));
-        (shape.is_steady, shape.rounds) = (true, shape.rounds.min(2));
+        (shape.load, shape.rounds) = (Load::Steady, shape.rounds.min(2));
         (shape.ambushes, shape.trials) = Default::default();
         // Its tables and the catalog's journal grow, which must not slow it by itself.
         (shape.node.cache.cache_bytes, shape.node.cache.page_bytes) = (1 << 30, 8192);
         // Only a slow sync lets a queue outlast its cause.
         shape.disk.usual = millis(4);
         shape
+    }
+
+    /// Nodes as they are shipped, under the load of `sql/payday.rs`.
+    pub fn with_payday(self) -> Shape {
+        Shape {
+            load: Load::Payday,
+            stack: Stack::Ideal,
+            weather: Weather::Calm,
+            nodes: 4,
+            broken_clocks: false,
+            node: Config::default(),
+            ..self.with_steady_load()
+        }
     }
 
     /// Takes a list like `TIDEPOOL_SHORTCUTS`, or `random`: a subset that the seed draws, and in half the seeds draws again and again.
@@ -257,7 +278,8 @@ impl Shape {
         let stack = format!("{:?}", self.stack).to_lowercase();
         let sql = match &self.sql {
             None => "",
-            Some(_) if self.is_steady => " --steady",
+            Some(_) if self.load == Load::Steady => " --steady",
+            Some(_) if self.load == Load::Payday => " --payday",
             Some(workload) if workload.has_batches => " --spills",
             Some(_) => " --sql",
         };

@@ -55,6 +55,14 @@ fn the_rate_comes_back_in_the_first_seeds() {
 }
 
 #[test]
+fn the_rate_of_a_payday_lasts_in_the_first_seeds() {
+    let shortcuts = "premises_after_waits=on,measured_patience=on,late_trust=on";
+    assert_all_pass(3, |seed| {
+        Shape::draw(seed, None).with_payday().with_shortcuts(shortcuts).unwrap()
+    });
+}
+
+#[test]
 fn a_coordinator_starts_an_epoch_before_its_timestamps_run_out() {
     let shapes = (0..8).map(|round| Shape::draw(22 + 23 * round, None));
     let spent: u64 = shapes.map(|shape| run(&shape, false).unwrap().mark("epoch_is_spent")).sum();

@@ -18,6 +18,7 @@ fn the_scripts_come_out_as_on_postgres() {
         (&["alone", "together", "queueing", "racing", "unlike"][..], "committing"),
         (&["together", "queueing", "racing"], "locked"),
         (&["together"], "deferred"),
+        (&["undisturbed/premises-after-waits.txt"], "committing"),
     ] {
         let parameters = [("user", "tidepool"), ("tidepool.increments", increments)];
         play_all(directories, &parameters, PASSWORD, |client| cluster.port(client));

@@ -9,8 +9,6 @@
 //! A follower's draws from ordered sequences are held here in the same way, until its predecessors
 //! have made their last.
 
-use std::time::Duration;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, TransactionId, planted};
@@ -22,9 +20,9 @@ use crate::services::Services;
 use crate::transport::message::{Item, Message, Predecessors, Submission};
 
 /// A follower that comes later than this after its predecessor has the owner's verdict instead.
-const MEMORY: Duration = Duration::from_millis(250);
+const TRIPS_TO_REMEMBER: u32 = 32;
 /// A held record keeps the watermark back. Predecessors give up far sooner.
-const MAX_HOLD: Duration = Duration::from_secs(1);
+const MOST_TRIPS_TO_HOLD: u32 = 125;
 
 struct Held {
     awaited: Predecessors,
@@ -196,14 +194,17 @@ impl Sequencer {
         if now < self.next_forgetting {
             return;
         }
-        self.next_forgetting = now + MEMORY;
+        // A record's own shard waits for no longer than its patience, and must have heard by then.
+        let limit = |trips| shard.patience.trips(trips).min(shard.config.patience / 4);
+        let longest_hold = limit(MOST_TRIPS_TO_HOLD);
+        self.next_forgetting = now + limit(TRIPS_TO_REMEMBER);
         self.passed.swap(0, 1);
         self.passed[0].clear();
         self.watches.swap(0, 1);
         self.watches[0].clear();
         let held = &self.held;
         self.followers.retain(|_, followers| followers.iter().any(|it| held.contains_key(it)));
-        for transaction in self.held_where(|held| now - held.since > MAX_HOLD) {
+        for transaction in self.held_where(|held| now - held.since > longest_hold) {
             self.decline_held(shard, transaction, false);
         }
     }

@@ -433,7 +433,9 @@ impl Transaction {
 
     pub fn finish_logging(&mut self, shard: &mut Services) {
         shard.metrics.commits += 1;
-        shard.metrics.logging += shard.now - self.committing().since;
+        let took = shard.now - self.committing().since;
+        shard.metrics.logging += took;
+        shard.patience.note_logged(shard.now, took);
         if !self.committing().is_from_before(shard.standing.view.era) {
             self.phase.move_closures(shard, self.id.number, &mut self.tables);
             return match !self.tables.has_closed_any()

@@ -460,6 +460,7 @@ impl Transactions {
             self.fail_all(shard, reason);
         }
         let (now, lock_patience) = (shard.now, shard.patience.for_lock());
+        let offer_patience = shard.patience.for_offer();
         self.with_each(
             |it| it.drawn.as_ref().is_some_and(|drawn| drawn.is_overdue(now)),
             |it| it.forget_drawn_value(shard),
@@ -467,7 +468,7 @@ impl Transactions {
         let patience = shard.config.patience;
         self.with_each(|it| it.has_parted_for_too_long(now, patience), |it| it.stop_parting(shard));
         self.with_each(
-            |it| it.has_stalled(now, lock_patience),
+            |it| it.has_stalled(now, offer_patience),
             |transaction| {
                 shard.metrics.stalled_offers += 1;
                 transaction.chains.withdraw_all(shard, &mut transaction.tickets);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidepool_base::TransactionId;
+use tidepool_base::{Shortcut, Shortcuts, TransactionId};
 use tidepool_protocol::Reply;
 
 use crate::cluster::{Cluster, commit, put};
@@ -72,6 +72,19 @@ fn the_leaves_that_were_not_needed_are_retired() {
 
     cluster.commit(2, (4000..6000).map(|number| put(number, number.into())));
     assert_eq!(cluster.scan(3), Vec::from_iter(0..6000));
+}
+
+#[test]
+fn leaves_wait_for_rows_that_have_slowed_down() {
+    let _on = Shortcuts::DEFAULT.with(Shortcut::PatientTails, true).set_for_thread();
+    let mut cluster = start(1000);
+    rush(&mut cluster, 8000);
+    let (began, retired) = (cluster.now, cluster.count(|it| it.cache.leaves_retired));
+    for number in 8000..8700 {
+        cluster.commit(1 + number % NODES, [put(number, number.into())]);
+    }
+    assert!(cluster.now - began > Duration::from_secs(2));
+    assert_eq!(cluster.count(|it| it.cache.leaves_retired), retired);
 }
 
 /// Offers 16,000 rows a second, each up to `disorder` hops late. Returns the splits of the last three seconds

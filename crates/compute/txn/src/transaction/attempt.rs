@@ -39,6 +39,8 @@ pub(super) struct Attempt {
     pub uses_chains: bool,
     pub uses_forecasts: bool,
     pub waits: Waits,
+    /// See [`Transaction::expect_commit`].
+    pub is_commit_next: bool,
     pub premises: Premises,
     /// The one premise that never needs a second run.
     pub guess: Option<Guess>,
@@ -92,7 +94,7 @@ impl Premises {
 impl Attempt {
     /// Whether it may add a premise about a row.
     pub fn may_assume(&self) -> bool {
-        self.is_speculating && !self.waits.has_waited
+        self.is_speculating && (!self.waits.has_waited || self.may_assume_after_wait())
     }
 
     pub fn is_unverified(&self) -> bool {
@@ -128,6 +130,12 @@ impl Transaction {
         state.attempt.uses_forecasts = Shortcut::Forecasts.is_on();
     }
 
+    /// Says of the statement that begins whether nothing but the commit will follow it. If it turns out to be one increment,
+    /// no one can then tell whether it has had its row to itself.
+    pub fn expect_commit(&self, is_next: bool) {
+        self.state().attempt.is_commit_next = is_next && Shortcut::LastIncrements.is_on();
+    }
+
     pub fn is_speculating(&self) -> bool {
         self.state().attempt.is_speculating
     }
@@ -158,7 +166,7 @@ impl Transaction {
         let State { attempt, buffer, savepoints, .. } = &mut *self.state();
         assert!(!attempt.is_unverified());
         attempt.draws.forget_used();
-        attempt.waits.has_waited = false;
+        attempt.waits.start_afresh();
         attempt.midway = Some(Midway { step: buffer.now(), next_savepoint: savepoints.next() });
     }
 
@@ -167,6 +175,7 @@ impl Transaction {
         let state = &mut *self.state();
         (state.attempt.midway, state.attempt.is_speculating) = (None, false);
         state.attempt.premises.is_statement_early = false;
+        state.attempt.waits.premises_from = None;
         state.forget_needless_upgrades();
     }
 
@@ -174,13 +183,17 @@ impl Transaction {
     pub fn may_resume(&self) -> bool {
         let stays = {
             let attempt = &self.state().attempt;
-            attempt.midway.is_some() || attempt.premises.keeps_locks
+            attempt.midway.is_some()
+                || attempt.premises.keeps_locks
+                || attempt.waits.premises_from.is_some()
         };
         stays && self.is_unverified()
     }
 
     /// Undoes the writes, locks and premises since the rerun point, and stops speculating.
     pub async fn return_to_rerun_point(&self) -> Result<()> {
+        // If a predecessor fails meanwhile, the second run is an ordinary one.
+        _ = Box::pin(self.keep_awaited_locks()).await;
         let Midway { step, next_savepoint } = {
             let State { attempt, buffer, failure, .. } = &mut *self.state();
             attempt.is_speculating = false;

@@ -97,8 +97,9 @@ impl Transaction {
         state.buffer.check_size()?;
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
-        let is_tentative =
-            state.attempt.midway.is_some() && !state.attempt.premises.slots.is_empty();
+        let may_stay =
+            state.attempt.midway.is_some() || state.attempt.waits.premises_from.is_some();
+        let is_tentative = may_stay && !state.attempt.premises.slots.is_empty();
         if state.has_reserved && state.attempt.premises.schema.is_some() {
             let State { attempt, buffer, .. } = &mut *state;
             attempt.note_reservations(buffer.slots());

@@ -118,6 +118,7 @@ impl Transaction {
             Prerequisite::Verification => Box::pin(self.verify()).await?,
             Prerequisite::Rerun => return Err(self.fail(EngineError::Rerun)),
         }
+        self.state().attempt.waits.note_source(source);
         if source == Source::Anything {
             self.state().attempt.is_speculating = false;
         }
@@ -132,6 +133,7 @@ impl Transaction {
             mark!(observation_cannot_wait);
             self.fail(EngineError::Rerun);
         }
+        self.state().attempt.waits.note_source(source);
     }
 
     /// The way out: it comes before anything that a rollback would not undo, and before any output is sent.

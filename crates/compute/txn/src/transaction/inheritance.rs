@@ -2,7 +2,7 @@
 //!
 //! DDL makes those run again who have used what it changes ahead of a lock. If they let go of that lock, each would
 //! land at the back of its queue, which clients can tell. So after a long wait the second run is in the same
-//! transaction of the node. It starts with blank slots and asks for its locks as usual, and is granted them at once.
+//! transaction of the node. So it is after a wrong premise that came after a wait (`waits.rs`). It starts with blank slots and asks for its locks as usual, and is granted them at once.
 //!
 //! **Invariant.** It gives up none of those locks until it is made final, and then all that it does not need. To keep a later
 //! lock and wait again for an earlier one would be a deadlock that the program could not have made.
@@ -63,6 +63,9 @@ impl Transaction {
     /// For a rerun point before its beginning. If the second run is to keep the locks, this becomes that run's
     /// transaction, and says so. Otherwise it must end. It has no views by now.
     pub async fn start_over(&self) -> bool {
+        if Box::pin(self.keep_awaited_locks()).await.is_err() {
+            return false;
+        }
         let has_forecast = {
             let state = &mut *self.state();
             if !state.attempt.premises.keeps_locks || state.ended {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Edits, Increment, Row, Shortcut, Timestamp, TreeId, planted};
+use tidepool_base::{
+    Change, Edit, Edits, Increment, Row, Shortcut, Timestamp, TreeId, mark, planted,
+};
 
 use super::buffer::Slot;
 use super::{Increments, Isolation, LockUse, Result, Source, State, Transaction};
@@ -352,6 +354,7 @@ impl Transaction {
         is_declared: bool,
     ) -> Result<bool> {
         self.give_back_spare_values();
+        let is_last = std::mem::take(&mut self.state().attempt.is_commit_next);
         self.settle_earlier_requirement(row).await?;
         let is_deferred = is_declared || self.state().increments == Increments::Deferred;
         let may_add_to = |slot: &Slot| {
@@ -383,6 +386,8 @@ impl Transaction {
             if is_deferred && !state.trees_with_deferred.contains(&row.tree) {
                 state.trees_with_deferred.push(row.tree);
             }
+            // In a run that has inherited it, its reservation might have to become a lock.
+            state.attempt.waits.is_unrepeatable |= is_deferred;
             if count == 0 && state.may_assume_rows() && !state.attempt.would_count_twice(row) {
                 let change = Change::Edit(increment.edits.clone());
                 state.assume(position, Premise::escrow(increment));
@@ -392,7 +397,9 @@ impl Transaction {
             (position, earlier)
         };
         increment.edits.iter().for_each(|edit| edit.append_to(&mut edits));
-        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive: !is_deferred };
+        mark!(last_increment_shares_its_row, is_last && !is_deferred);
+        let is_exclusive = !is_deferred && !is_last;
+        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
         match Box::pin(self.request(reserve)).await? {
             Reply::Reserved => {
                 let mut state = self.state();
@@ -708,6 +715,12 @@ impl State {
     }
 
     fn assume(&mut self, position: usize, premise: Premise) {
+        if self.attempt.waits.has_waited && self.attempt.premises.slots.is_empty() {
+            self.attempt.waits.premises_from = Some(match premise {
+                Premise::Present => self.buffer.slots()[position].required_at,
+                _ => self.buffer.now(),
+            });
+        }
         self.savepoints.note_touched(position);
         self.attempt.premises.has_increment &= !self.attempt.premises.slots.is_empty();
         self.attempt.premises.has_increment |= matches!(premise, Premise::Allows { .. });
@@ -760,7 +773,10 @@ impl State {
             self.choose_late_checks(&wanted);
         }
         let put_off = self.attempt.premises.late_checks.put_off();
-        let is_ahead = is_successor && has_locks && self.leave_behind_with(&put_off);
+        let is_ahead = is_successor
+            && has_locks
+            && self.attempt.waits.premises_from.is_none()
+            && self.leave_behind_with(&put_off);
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
             let is_exclusive = !slot.is_deferred();

@@ -39,8 +39,10 @@ impl Transaction {
             taken.filter(stays).filter_map(lock).collect()
         };
         if !locks.is_empty() {
+            let request = Request::TryAcquire(locks);
+            self.state().attempt.draws.note_request(&request);
             // Whatever fails this has ended its locks, or will fail its commit.
-            self.ask_regardless(Request::TryAcquire(locks)).await;
+            self.ask_regardless(request).await;
         }
     }
 }

@@ -111,6 +111,7 @@ impl Transaction {
             interrupt.check()?;
         }
         self.state().attempt.draws.note_request(&request);
+        self.state().attempt.waits.note_request(&request);
         if draws::may_end_streak(&request) {
             self.give_back_spare_values();
         }

@@ -132,6 +132,8 @@ impl Transaction {
 
     fn new_view(&self, is_repeatable: bool) -> View {
         let mut state = self.state();
+        // The statement is more than an increment.
+        state.attempt.is_commit_next = false;
         let view = ViewState {
             handles: 1,
             step: state.buffer.now(),

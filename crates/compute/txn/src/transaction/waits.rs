@@ -2,23 +2,84 @@
 //!
 //! A second run would go to the back of the row's queue, and take a snapshot from after the wait. Clients can tell both.
 //!
-//! **Invariant.** An attempt that has queued for a row adds no premise, so no later statement can make it run again.
-//! Nor does a statement that has a snapshot put off the wait for a row: DDL or an eviction during that wait would.
+//! **Invariant.** An attempt that has queued for a row adds a premise only if a second run would repeat all before it:
+//! everything that it has learnt is in rows that it still holds, and that run inherits those locks (`inheritance.rs`).
+//! Nor does a statement that has a snapshot put off the wait for a row: DDL or an eviction during that wait would make it run again.
+//!
+//! Say that a transfer waits for its payer, and then assumes that its fee fits. If not, it runs again with the payer still locked,
+//! and finds that row as it did. One that has read another row, or has given back a lock, might find something else. It assumes
+//! nothing more.
 //!
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
+use tidepool_base::{Shortcut, mark, planted};
+
+use super::attempt::Attempt;
+use super::buffer::Step;
 use super::view::ViewState;
-use super::{Isolation, Result, State, Transaction};
-use crate::{EngineError, KeyLock, LockedRow, Premise, Reply, Request};
+use super::{Isolation, Result, Source, State, Transaction};
+use crate::{EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, WaitPolicy};
 
 #[derive(Default)]
 pub(super) struct Waits {
     /// Since the rerun point.
     pub has_waited: bool,
+    /// A second run might not learn all that this one has, even under the same locks.
+    pub is_unrepeatable: bool,
+    /// It has taken the time, or drawn a value. A second run would do that only after any later wait.
+    is_dated: bool,
+    /// Where its premises after a wait begin. A second run inherits the locks from before.
+    pub premises_from: Option<Step>,
     /// [`crate::Cost::queued_locks`] after the last request for locks.
     queued_locks: u64,
     /// Of the request that is under way.
     joins_crowd: bool,
+}
+
+impl Waits {
+    pub fn start_afresh(&mut self) {
+        *self = Waits { queued_locks: self.queued_locks, ..Waits::default() };
+    }
+
+    /// A request that is not listed here may tell it something that no lock of its own keeps true.
+    #[inline]
+    pub fn note_request(&mut self, request: &Request) {
+        self.is_unrepeatable |= match request {
+            Request::Sequence(..) => {
+                self.is_dated = true;
+                false
+            }
+            Request::Lock { mode: LockMode::KeyShare, .. } => true,
+            Request::Lock { wait: WaitPolicy::Peek | WaitPolicy::Probe, .. } => true,
+            // The keys of values that it has drawn would stay locked, though a second run draws anew.
+            Request::Lock { .. }
+            | Request::Acquire(_)
+            | Request::TryAcquire(_)
+            | Request::Reserve { .. } => self.is_dated,
+            // A glance only finds the row that is locked next.
+            Request::Glance(_)
+            | Request::DrawEarly(_)
+            | Request::DiscardDraw
+            | Request::LeaveChains
+            | Request::TableLock { .. }
+            | Request::Commit(_) => false,
+            _ => true,
+        };
+    }
+
+    #[inline]
+    pub fn note_source(&mut self, source: Source) {
+        self.is_dated |= source == Source::Clock;
+        self.is_unrepeatable |= matches!(source, Source::StatementTime | Source::Outside);
+    }
+}
+
+impl Attempt {
+    pub(super) fn may_assume_after_wait(&self) -> bool {
+        // An insert that it has left behind was assumed before the wait.
+        let is_settled = self.premises.slots.is_empty() || self.waits.premises_from.is_some();
+        is_settled && !self.waits.is_unrepeatable
+    }
 }
 
 impl State {
@@ -47,6 +108,33 @@ impl State {
 }
 
 impl Transaction {
+    /// Whether a second run would go on from a wait of this one, and so must not seem to have begun after that.
+    pub fn has_assumed_after_wait(&self) -> bool {
+        self.state().attempt.waits.premises_from.is_some() && self.is_unverified()
+    }
+
+    /// Comes before a second run. If that is for a premise from after a wait, this gives up only the later locks.
+    pub(super) async fn keep_awaited_locks(&self) -> Result<()> {
+        let has_assumed = self.has_assumed_after_wait();
+        let step = {
+            let State { attempt, buffer, failure, .. } = &mut *self.state();
+            let may_keep = has_assumed && !attempt.premises.keeps_locks;
+            let Some(step) = attempt.waits.premises_from.take().filter(|_| may_keep) else {
+                return Ok(());
+            };
+            failure.take_if(|failure| failure.is_wrong_premise());
+            let premises = std::mem::take(&mut attempt.premises);
+            premises.slots.iter().for_each(|&position| buffer.slot(position).premise = None);
+            step
+        };
+        // Provisional rows become real ones, and its followers go.
+        self.request(Request::LeaveChains).await?;
+        self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await?;
+        mark!(second_run_keeps_awaited_locks);
+        self.state().attempt.premises.keeps_locks = true;
+        Ok(())
+    }
+
     /// Takes all the locks if none is busy, and else only those through the `last`.
     pub(super) async fn acquire_through(&self, needs: Vec<KeyLock>, last: usize) -> Result<Reply> {
         let first_ones = needs[..=last].to_vec();
@@ -73,6 +161,8 @@ impl Transaction {
     pub(super) fn after_possible_wait(&self, reply: Option<&Reply>) {
         let queued = self.0.engine.cost(self.0.id).queued_locks;
         let attempt = &mut self.state().attempt;
+        attempt.waits.is_unrepeatable |=
+            matches!(reply, Some(Reply::Refused | Reply::TurnedAway(_)));
         if std::mem::replace(&mut attempt.waits.queued_locks, queued) < queued {
             let follows = matches!(reply,
                 Some(Reply::Locked(rows)) if rows.iter().flatten().any(LockedRow::is_provisional));
@@ -82,6 +172,8 @@ impl Transaction {
                 || attempt.staging.is_staged();
             if !is_in_chain {
                 attempt.waits.has_waited = true;
+                attempt.waits.is_unrepeatable |=
+                    !Shortcut::PremisesAfterWaits.is_on() || planted!(waiter_assumes_nothing);
                 attempt.draws.leave_habit();
             }
         }

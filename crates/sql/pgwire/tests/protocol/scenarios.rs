@@ -1,6 +1,6 @@
 //! The scripts in `tests/scenarios`. All but those in `unlike` hold PostgreSQL's answers.
 //! Those in `queueing` need increments to wait for each other, which deferred ones don't.
-//! The one in `undisturbed` plays by itself, since others' DDL makes PostgreSQL drop its plans.
+//! Those in `undisturbed` play by themselves, since others' DDL makes PostgreSQL drop its plans, and a waiter here run again.
 //! Those in `since-18` hold the answers of PostgreSQL 18, where earlier versions differ.
 
 use tidepool_testbed::{Postgres, play, play_all, repository};
@@ -27,6 +27,8 @@ fn postgres_plays_them() {
         "",
         |_| postgres.port(),
     );
+    let alone = ["undisturbed/premises-after-waits.txt"];
+    play_all(&alone, &[("user", "postgres")], "", |_| postgres.port());
 }
 
 #[test]

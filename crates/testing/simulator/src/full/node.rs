@@ -12,7 +12,7 @@ use tidepool_node::{
     Frame, Identity, LiveShard, Notice, Observations, Posted, Shard, ShardConfig, StorageRoute,
     Supervisor, Switch, Traffic, ends_of,
 };
-use tidepool_txn::{Arrivals, EngineError, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{Arrivals, Cost, EngineError, Reply, Request, SchemaVersion, TableLock};
 
 use crate::network::{Packet, Place};
 use crate::program::{ANY_THREAD, Output, Program};
@@ -299,6 +299,10 @@ impl Program for FullNode {
 
     fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool {
         self.shard_on(thread).is_crowded(row)
+    }
+
+    fn cost(&mut self, thread: usize, id: TransactionId) -> Cost {
+        self.shard_on(thread).cost(id)
     }
 
     fn whole_shard(&mut self, thread: usize) -> Option<&mut Shard> {

@@ -9,7 +9,9 @@ use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::StorageEvent;
 use tidepool_base::{Incarnation, MachineId, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_node::{Config, Frame, LiveShard, Posted, Switch, Waiters};
-use tidepool_txn::{Arrivals, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock};
+use tidepool_txn::{
+    Arrivals, Cost, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock,
+};
 
 use super::control::LEASE;
 use super::{Answer, Renewal};
@@ -221,6 +223,10 @@ impl Program for IdealNode {
 
     fn is_crowded(&mut self, _: usize, row: &tidepool_txn::RowKey) -> bool {
         self.node.as_ref().is_some_and(|node| node.is_crowded(row))
+    }
+
+    fn cost(&mut self, _: usize, id: TransactionId) -> Cost {
+        self.node.as_ref().map(|node| node.cost(id)).unwrap_or_default()
     }
 
     fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {

@@ -101,8 +101,8 @@ impl Engine for SimulatedEngine {
         self.call(|node, _| node.is_crowded(self.thread, row)).unwrap_or_default()
     }
 
-    fn cost(&self, _: TransactionId) -> Cost {
-        Cost::default()
+    fn cost(&self, id: TransactionId) -> Cost {
+        self.call(|node, _| node.cost(self.thread, id)).unwrap_or_default()
     }
 
     fn schema_holds(&self, premise: &tidepool_txn::SchemaPremise) -> bool {

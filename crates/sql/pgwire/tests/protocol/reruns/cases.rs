@@ -51,10 +51,11 @@ pub enum Cause {
     MovedRow,
     Recovery,
     Deadlock,
+    GuardAfterWait,
 }
 
 impl Cause {
-    pub const ALL: [Cause; 11] = {
+    pub const ALL: [Cause; 12] = {
         use Cause::*;
         [
             TakenKey,
@@ -68,6 +69,7 @@ impl Cause {
             MovedRow,
             Recovery,
             Deadlock,
+            GuardAfterWait,
         ]
     };
 
@@ -78,6 +80,9 @@ impl Cause {
         match self {
             Cause::TakenKey => &["INSERT INTO accounts VALUES (1, 'cy', 7) ON CONFLICT DO NOTHING"],
             Cause::FailedGuard => &["UPDATE accounts SET n = n - 500 WHERE id = 1 AND n >= 500"],
+            Cause::GuardAfterWait => {
+                &[DOUBLE, "UPDATE accounts SET n = n - 500 WHERE id = 2 AND n >= 500"]
+            }
             Cause::MissingParent => &["INSERT INTO cards VALUES (1, 9)"],
             Cause::Clock => &[CREDIT, "INSERT INTO past VALUES ('2000-01-01')"],
             Cause::Rehearsal => &["SELECT n FROM accounts WHERE id = 1 FOR NO KEY UPDATE", DOUBLE],
@@ -103,7 +108,7 @@ impl Cause {
                 ("BEGIN; ALTER TABLE rates ALTER percent TYPE int USING percent + 0", "COMMIT")
             }
             Cause::MovedRow => ("BEGIN; UPDATE accounts SET id = 3 WHERE id = 1", "COMMIT"),
-            Cause::Recovery => (HOLD, "ROLLBACK"),
+            Cause::Recovery | Cause::GuardAfterWait => (HOLD, "ROLLBACK"),
             Cause::Deadlock => ("BEGIN; LOCK rates", "LOCK accounts; COMMIT"),
             _ => return None,
         })
@@ -115,6 +120,7 @@ impl Cause {
             Cause::TakenKey | Cause::FailedGuard | Cause::MissingParent => {
                 "rerun_after_a_wrong_premise"
             }
+            Cause::GuardAfterWait => "second_run_keeps_awaited_locks",
             Cause::Clock => "observation_cannot_wait",
             Cause::Rehearsal => "rerun_after_a_rehearsal",
             Cause::Cascade => "rerun_after_a_cascade",

@@ -14,6 +14,7 @@ use std::time::Duration;
 use cases::{Case, Cause, Feature, INSPECTION, Place, SCHEMA};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tidepool_base::Shortcuts;
 use tidepool_base::switches::Marks;
 use tidepool_testbed::{Postgres, RawClient};
 use tidepool_txn::MemoryEngine;
@@ -32,6 +33,13 @@ fn counts(server: &TestServer) -> Counts {
     server.ask(|_| {
         MARKS.with(|marks| marks.get_or_init(|| ManuallyDrop::new(Marks::start())).counts())
     })
+}
+
+fn turn_on(server: &TestServer) {
+    server.ask(|_| {
+        let on = Shortcuts::DEFAULT.changed("premises_after_waits=on,last_increments=on").unwrap();
+        std::mem::forget(on.set_for_thread());
+    });
 }
 
 #[track_caller]
@@ -141,6 +149,7 @@ impl Side {
 /// Plays all the cases of a cause, and returns the server's marks.
 fn play(cause: Cause) -> Counts {
     let (server, postgres) = (TestServer::start(), Postgres::start());
+    turn_on(&server);
     let mut ours = Side::new(|| server.connect());
     let mut theirs = Side::new(|| RawClient::log_in(postgres.port(), "postgres", "").unwrap());
     let mut met = BTreeSet::new();
@@ -162,7 +171,8 @@ fn play(cause: Cause) -> Counts {
         // A second run that inherits locks draws anew, so there the numbers in rows may differ.
         let draws =
             case.features.iter().any(|it| matches!(it.0, Feature::Sequence | Feature::Handler));
-        let leaves_gap = draws && has_risen("second_run_keeps_locks");
+        let leaves_gap =
+            draws && has_risen("second_run_keeps_locks") && cause != Cause::GuardAfterWait;
         let blur = |lines: Vec<String>| -> Vec<String> {
             let blur = |line: String| match leaves_gap && line.starts_with('(') {
                 true => line.replace(|it: char| it.is_ascii_digit(), ""),
@@ -237,7 +247,50 @@ fn nor_does_a_rehearsal_a_failed_predecessor_or_ddl() {
 #[test]
 fn an_abort_is_hidden_whole_or_reported() {
     play_and_expect(
-        &Cause::ALL[7..],
+        &Cause::ALL[7..11],
         &[&UNDONE[..], &IN_MIDWAY, &["rerun_meets_a_spill"]].concat(),
     );
+}
+
+#[test]
+fn nor_does_a_wrong_premise_after_a_wait() {
+    play_and_expect(&Cause::ALL[11..], &[&UNDONE[..], &IN_MIDWAY].concat());
+}
+
+#[test]
+fn a_second_run_shares_an_increment_only_if_nothing_but_the_commit_follows() {
+    const MISS: &str = "UPDATE accounts SET n = n - 500 WHERE id = 1 AND n >= 500";
+    const FEE: &str = "UPDATE own SET n = n + 1 WHERE id = 1";
+    let server = TestServer::start();
+    turn_on(&server);
+    let mut side = Side::new(|| server.connect());
+    side.reset();
+    let later = "CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER later AFTER INSERT ON past INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION nothing();
+        CREATE FUNCTION charge() RETURNS int LANGUAGE sql AS 'UPDATE own SET n = n + 1 WHERE id = 1; SELECT n FROM own WHERE id = 1'";
+    run(&mut side.rival, later);
+    run(&mut side.teller, "CLOSE held");
+    let requests: [(&[&str], bool); 8] = [
+        (&[MISS, FEE], true),
+        (&["BEGIN", MISS, FEE, "COMMIT"], true),
+        (&["BEGIN", MISS, FEE], false),
+        (&[MISS, FEE, "SELECT n FROM own"], false),
+        (&["BEGIN", MISS, FEE, "SAVEPOINT s", "COMMIT"], false),
+        (&[MISS, "INSERT INTO past VALUES (NULL)", FEE], false),
+        (&[MISS, "SELECT charge()"], false),
+        (&[MISS, "UPDATE rates SET percent = charge()"], false),
+    ];
+    let both_ways = requests.iter().flat_map(|it| [(it, false), (it, true)]);
+    // Each runs a second time, until its first statement has guessed wrong so often that it stops guessing.
+    for (&(request, shares), is_extended) in both_ways {
+        let shared = || counts(&server).get("last_increment_shares_its_row").copied();
+        let (teller, before) = (&mut side.teller, shared());
+        let answer = match is_extended {
+            true => request.iter().fold(teller, |it, sql| it.extended(sql)).sync().lines(),
+            false => teller.query(&request.join("; ")).lines(),
+        };
+        assert!(!answer.iter().any(|line| line.starts_with("ERROR")), "{answer:?}");
+        run(&mut side.teller, "COMMIT");
+        assert_eq!(shared() > before, shares, "{request:?}");
+    }
 }

@@ -1,0 +1,61 @@
+//! Whether the client has already sent the commit that follows a statement.
+//!
+//! An increment is usually assumed, and shares its row at the commit. In a second run it can't be, nor after some waits.
+//! If it then took the row for itself, others would have to wait, and do likewise.
+//!
+//! **Invariant.** A transaction shares a row from its statement on only if it will read and lock nothing more.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::TransactionStmtKind;
+
+use crate::Session;
+use crate::block::Phase;
+use crate::statement::Parsed;
+
+/// What the input has straight after a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Following<'a> {
+    Unknown,
+    /// A Sync, or the end of a simple query.
+    End,
+    /// The prepared statement of this name is run.
+    Prepared(&'a str),
+    /// This text is parsed and run.
+    Text(&'a str),
+}
+
+impl Parsed {
+    pub fn is_commit(&self) -> bool {
+        matches!(&self.node,
+            Some(NodeEnum::TransactionStmt(it)) if it.kind() == TransactionStmtKind::TransStmtCommit)
+    }
+}
+
+impl Session {
+    /// Comes before each statement. `look` is called only if the answer may matter.
+    #[inline]
+    pub fn look_ahead<'a>(&mut self, look: impl FnOnce() -> Following<'a>) {
+        let assumes = self.transaction.as_ref().is_some_and(|it| it.may_assume_rows());
+        self.attempt.is_commit_next = !assumes
+            && match look() {
+                Following::Unknown => false,
+                Following::End => matches!(self.block.phase, Phase::Idle | Phase::Implicit),
+                Following::Prepared(name) => {
+                    self.statements.get(name).is_ok_and(|it| it.parsed.is_commit())
+                }
+                Following::Text(text) => {
+                    text.trim_end_matches([';', ' ']).eq_ignore_ascii_case("commit")
+                }
+            };
+    }
+
+    /// For a statement whose transaction has begun. Deferred triggers and held cursors run at the commit, and may read.
+    pub(crate) fn pass_on_lookahead(&mut self, statement: &Parsed) {
+        let is_last = self.attempt.is_commit_next
+            && self.calls.routine_depth + self.calls.trigger_depth == 0
+            && matches!(statement.node, Some(NodeEnum::UpdateStmt(_)))
+            && !self.catalog.has_firings()
+            && self.portals.named().is_empty();
+        self.transaction.iter().for_each(|it| it.expect_commit(is_last));
+    }
+}
