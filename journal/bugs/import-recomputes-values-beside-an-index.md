@@ -10,4 +10,4 @@ A fee's function called another, which had been replaced. An index of the table 
 
 **Test.** Cluster `import_differences::generated_values_that_cannot_be_compared_need_consent_unless_they_are_sure_to_be_the_same`.
 
-**Cost.** Such a table needs consent if its column calls any PL/pgSQL function, changed or not. A function that lost STRICT and was also granted looks only granted.
+**Cost.** Such a table needs consent if its column calls any PL/pgSQL function, changed or not, or one that is newer than the table. (The column's own age proves nothing: a change of type without a rewrite defines it anew.) A function that lost STRICT and was also granted looks only granted.

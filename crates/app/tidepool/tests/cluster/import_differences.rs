@@ -405,7 +405,8 @@ fn generated_values_that_cannot_be_compared_need_consent_unless_they_are_sure_to
     let it = Move::new(&format!(
         "CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 1; CREATE FUNCTION flat() RETURNS int IMMUTABLE RETURN 1;
          CREATE TABLE rates AS SELECT 1 AS rate; {};
-         CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2; ALTER FUNCTION altered_fee STRICT",
+         CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2; ALTER FUNCTION altered_fee STRICT;
+         ALTER TABLE nested ALTER fee TYPE int",
         tables.join("; ")
     ));
     let output = it.import(&[]).output().unwrap();

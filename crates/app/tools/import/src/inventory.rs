@@ -154,11 +154,13 @@ const UNREADABLE: &str = "SELECT oid, oid::regclass::text FROM pg_class
 /// Why a table's generated columns may not give today what they have stored, if that can't be ruled out.
 ///
 /// Only a body in the standard's form shows all that it calls and reads. Unlike a GRANT, OR REPLACE writes a function's
-/// dependency on its schema anew.
+/// dependency on its schema anew. That is compared with the table's birth, since a column can be defined anew and keep its values.
 const DOUBTS_ABOUT_GENERATED: &str = r"
     WITH RECURSIVE calls(function, tree, made, step) AS (
-        SELECT NULL::oid, adbin::text COLLATE pg_catalog.default, age(d.xmin), d.cmin::text::bigint FROM pg_attrdef d
-        JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated = 's' WHERE adrelid = $1
+        SELECT NULL::oid, adbin::text COLLATE pg_catalog.default, age(birth.xmin), birth.cmin::text::bigint FROM pg_attrdef
+        JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated = 's'
+        JOIN pg_depend birth ON (classid, refclassid, refobjid, deptype) = ('pg_type'::regclass, 'pg_class'::regclass, adrelid, 'i')
+        WHERE adrelid = $1
         UNION
         SELECT p.oid, (to_jsonb(p)->>'prosqlbody' || coalesce(proargdefaults::text, '')) COLLATE pg_catalog.default, made, step
         FROM calls, regexp_matches(tree, ':(?:op)?funcid (\d{1,10}) ', 'g') id
@@ -169,7 +171,7 @@ const DOUBTS_ABOUT_GENERATED: &str = r"
     LATERAL (SELECT p.oid::regprocedure || CASE
         WHEN provolatile <> 'i' THEN ' is not immutable'
         WHEN p.oid < 16384 OR lanname IN ('c', 'internal') THEN NULL
-        WHEN (age(home.xmin), step) < (made, home.cmin::text::bigint) THEN ' has been replaced or moved'
+        WHEN (age(home.xmin), step) < (made, home.cmin::text::bigint) THEN ' has been replaced, moved or made since the table was'
         WHEN (age(p.xmin), step) < (made, p.cmin::text::bigint) AND (proacl IS NULL OR proisstrict OR home.objid IS NULL)
             THEN ' has been altered'
         WHEN tree IS NULL THEN ' has a body that does not show what it depends on'
