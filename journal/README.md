@@ -89,6 +89,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One store is dead and another restarts; and what an old disk gives away](a-dead-store-and-a-restart.md)
 - [Stores that heal, and disks that may be old: the models](healing-stores.md)
 - [Slices, and a map that moves them](slices.md)
+- [A planner that leaves Raft its thread](store-planner.md)
 - [180 stores, and a history that is generated](many-stores.md)
 - [Three terabytes, and tails on a slow network](three-terabytes.md)
 - [A restart that costs what it missed, and a shorter silence](store-restarts.md)

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 908: 879 fixed, 9 refused, 7 left, 13 no bug.
+Of 909: 880 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -990,6 +990,7 @@ Of 908: 879 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |
 | stop | [A store that was paused does not serve again if another dies](paused-store-then-a-death.md) | left |
+| stop | [The planner kept deposing the leader of many stores](planner-deposes-the-leader.md) | fixed |
 | stop | [A disk that was put back stopped its store for an earlier, harmless start](put-back-disk-reopens-a-trial.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
