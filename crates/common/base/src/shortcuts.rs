@@ -88,8 +88,6 @@ shortcuts! {
     DrawnKeys = drawn_keys, ON, Live;
     /// A shard keeps its installs for a moment, and answers reads of those rows itself.
     FreshRows = fresh_rows, ON, Live;
-    /// A foreign key's check is left to the lock that usually follows it.
-    LateChecks = late_checks, ON, Live;
     /// A request goes on assuming after a wait for a row, if a second run could go on from the locks that it has.
     // These six end the collapses of hot rows, and are off until they have been reviewed: journal/no-slow-mode.md.
     PremisesAfterWaits = premises_after_waits, OFF, Live;

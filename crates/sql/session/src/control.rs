@@ -54,7 +54,6 @@ impl Session {
             {
                 transaction.speculate();
                 transaction.share_habit(&first.drawing_habit);
-                transaction.share_checking_habit(&first.checking_habit);
                 transaction.stage(&first.rehearsal_habit, self.attempt.script());
             }
             self.activity.lock().transaction = Some(transaction.id());

@@ -34,7 +34,6 @@ pub(crate) struct Parsed {
     runs_alone: bool,
     /// How often speculation has failed lately in transactions that began with it.
     pub doubt: Cell<u8>,
-    pub checking_habit: Rc<tidepool_txn::CheckingHabit>,
     pub drawing_habit: Rc<tidepool_txn::DrawingHabit>,
     pub rehearsal_habit: Rc<tidepool_txn::RehearsalHabit>,
 }
@@ -64,7 +63,6 @@ impl Parsed {
             }),
             node,
             doubt: Cell::new(0),
-            checking_habit: Rc::default(),
             drawing_habit: Rc::default(),
             rehearsal_habit: Rc::default(),
         })

@@ -76,8 +76,3 @@ fn a_prepared_transaction_meets_a_recovery_a_queue_ddl_and_a_spill() {
         Shape::draw(seed, None).with_spills()
     });
 }
-
-#[test]
-fn a_check_is_put_off() {
-    assert_reached("check_is_put_off", |seed| Shape::draw(seed, None).with_sql());
-}

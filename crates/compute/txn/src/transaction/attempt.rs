@@ -18,7 +18,6 @@ use super::buffer::Step;
 use super::draws::Draws;
 use super::guess::Guess;
 use super::habit::IncrementHabits;
-use super::late_checks::LateChecks;
 use super::rehearsal::Staging;
 use super::waits::Waits;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
@@ -62,7 +61,6 @@ pub(super) struct Premises {
     pub slots: SmallVec<[usize; 8]>,
     /// Whether an increment is among those, if there are any.
     pub has_increment: bool,
-    pub late_checks: LateChecks,
     /// It has a row that is provisional, for all it knows.
     pub is_following: bool,
     pub has_forecast: bool,

@@ -666,7 +666,6 @@ impl Transaction {
         if !all_hold {
             return Err(self.fail(EngineError::Rerun));
         }
-        self.state().review_late_checks();
         {
             let State { attempt, buffer, .. } = &mut *self.state();
             attempt.premises.slots.retain(|position| buffer.slots()[*position].premise.is_some());
@@ -738,19 +737,13 @@ impl State {
     /// Lets a lock or a draw go ahead of the assumptions, if there are some and all are of inserts.
     /// Then they cost no request of their own, and the commit can keep an early timestamp.
     pub(super) fn leave_inserts_behind(&mut self) -> bool {
-        self.leave_behind_with(&[])
-    }
-
-    /// The same, where the `checks` stay behind anyway.
-    fn leave_behind_with(&mut self, checks: &[usize]) -> bool {
         let is_insert = |&position: &usize| {
             matches!(self.buffer.slots()[position].premise, Some(Premise::Absent | Premise::Late))
         };
-        let others = self.attempt.premises.slots.iter().filter(|it| !checks.contains(it));
-        let may = self.may_lock_out_of_order()
-            && !self.attempt.premises.slots.is_empty()
-            && others.clone().all(is_insert);
-        for &position in others.filter(|_| may) {
+        let assumed = &self.attempt.premises.slots;
+        let may =
+            self.may_lock_out_of_order() && !assumed.is_empty() && assumed.iter().all(is_insert);
+        for &position in assumed.iter().filter(|_| may) {
             self.buffer.slot(position).premise = Some(Premise::Late);
         }
         may
@@ -769,14 +762,10 @@ impl State {
         // The first inserts are settled all the same: that is where a repeated request is turned
         // away, which should not be after it has joined a chain.
         let has_locks = self.buffer.slots().iter().any(|slot| slot.mode.is_some());
-        if is_successor && !has_locks {
-            self.choose_late_checks(&wanted);
-        }
-        let put_off = self.attempt.premises.late_checks.put_off();
         let is_ahead = is_successor
             && has_locks
             && self.attempt.waits.premises_from.is_none()
-            && self.leave_behind_with(&put_off);
+            && self.leave_inserts_behind();
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
             let is_exclusive = !slot.is_deferred();
@@ -806,7 +795,6 @@ impl State {
             if is_ahead { SmallVec::new() } else { self.attempt.premises.slots.clone() };
         // The lock settles a foreign key's check of the same row.
         positions.retain(|assumed| wanted.iter().all(|it| it.position != *assumed));
-        positions.retain(|assumed| !is_successor || !put_off.contains(assumed));
         let mut needs: Vec<_> = positions.iter().map(need_of).collect();
         for Wanted { position, mode, forecast } in wanted {
             let premise = match is_successor {

@@ -96,7 +96,6 @@ impl Transaction {
         let Shared { engine, id, interrupt, .. } = &*self.0;
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;
-        self.state().admit_past_late_checks(&request)?;
         let is_interruptible = !matches!(
             request,
             Request::Unlock(_)
