@@ -87,7 +87,7 @@ async fn work(thread: &Rc<ThreadSessions>, team: &Rc<Team>, contract: Contract) 
     session.begin(None).await?;
     session.transaction().assist(contract.leader, contract.snapshot).await?;
     if matches!(contract.job, Job::Write | Job::Copy | Job::Build) {
-        session.transaction().give_way_for_longer();
+        session.transaction().courtesy().give_way_for_longer();
     }
     if let Job::Query = contract.job {
         // Its functions would otherwise wait for the leader, or for DDL that waits for the leader.

@@ -1,12 +1,14 @@
 //! A transaction that works for another, on any shard, and the time that it leaves to short transactions.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_base::{KeyRange, Timestamp, TransactionId, TreeId, planted};
 use tokio::time::Instant;
 
 use super::{Isolation, Result, Transaction, View};
-use crate::{Reply, Request, Span};
+use crate::{Engine, Reply, Request, Span};
 
 /// So a shard that is half busy with payments gives a worker about a tenth of its time, and a quiet one all.
 const REST_PER_OPERATION: Duration = Duration::from_micros(100);
@@ -25,7 +27,12 @@ const MOST_RESTS: f64 = 8.0;
 /// Over about how long those are counted.
 const TRAFFIC_MEMORY: Duration = Duration::from_millis(100);
 
-pub(super) struct Courtesy {
+/// The time that a transaction leaves to others. Only a worker leaves any.
+#[derive(Default)]
+pub struct Courtesy(RefCell<Option<Box<Debt>>>);
+
+struct Debt {
+    engine: Rc<dyn Engine>,
     operations_seen: u64,
     owed: Duration,
     factor: u32,
@@ -51,34 +58,25 @@ impl Traffic {
     }
 }
 
-impl Transaction {
-    /// For a new transaction. It then reads at `snapshot`, which `leader` holds.
-    pub async fn assist(&self, leader: TransactionId, snapshot: Timestamp) -> Result<()> {
-        self.request(Request::Assist(leader)).await?;
-        let snapshot = if planted!(sql_worker_takes_own_snapshot) {
-            self.take_snapshot().await?
-        } else {
-            snapshot
-        };
-        let (operations_seen, state) = (self.0.engine.short_operations(), &mut *self.state());
-        (state.isolation, state.snapshot) = (Isolation::RepeatableRead, Some(snapshot));
+impl Courtesy {
+    fn begin(&self, engine: Rc<dyn Engine>) {
+        let operations_seen = engine.short_operations();
         let counted = (Instant::now(), operations_seen);
         let traffic = Traffic { per_second: 0.0, counted, watched: LONGEST_REST };
-        state.courtesy =
-            Some(Box::new(Courtesy { operations_seen, owed: Duration::ZERO, factor: 1, traffic }));
-        Ok(())
+        let debt = Debt { engine, operations_seen, owed: Duration::ZERO, factor: 1, traffic };
+        self.0.replace(Some(Box::new(debt)));
     }
 
     /// For a worker that writes.
     pub fn give_way_for_longer(&self) {
-        self.state().courtesy.iter_mut().for_each(|it| it.factor = WRITERS_FACTOR);
+        self.0.borrow_mut().iter_mut().for_each(|it| it.factor = WRITERS_FACTOR);
     }
 
     /// A worker rests, for the longer the more short transactions its shard has had. Each breath includes this.
     pub async fn give_way(&self) {
-        let rest = self.state().courtesy.as_deref_mut().and_then(|courtesy| {
-            let Courtesy { operations_seen: seen, owed, factor, .. } = courtesy;
-            let before = std::mem::replace(seen, self.0.engine.short_operations());
+        let rest = self.0.borrow_mut().as_deref_mut().and_then(|debt| {
+            let Debt { engine, operations_seen: seen, owed, factor, .. } = debt;
+            let before = std::mem::replace(seen, engine.short_operations());
             let more = u32::try_from(seen.saturating_sub(before)).unwrap_or(u32::MAX);
             *owed = LONGEST_REST.min(*owed + REST_PER_OPERATION * more);
             (*owed >= SHORTEST_REST).then(|| std::mem::take(owed) * *factor)
@@ -89,8 +87,10 @@ impl Transaction {
     }
 
     fn rests_for_traffic(&self) -> f64 {
-        let operations = self.0.engine.short_operations();
-        self.state().courtesy.as_mut().map_or(0.0, |it| it.traffic.rests(operations))
+        self.0
+            .borrow_mut()
+            .as_mut()
+            .map_or(0.0, |it| it.traffic.rests(it.engine.short_operations()))
     }
 
     /// If so, a worker that loads keeps its commits small, since short ones queue behind them.
@@ -104,6 +104,26 @@ impl Transaction {
         if rest >= SHORTEST_REST {
             tokio::time::sleep(rest).await;
         }
+    }
+}
+
+impl Transaction {
+    pub fn courtesy(&self) -> &Courtesy {
+        &self.0.courtesy
+    }
+
+    /// For a new transaction. It then reads at `snapshot`, which `leader` holds.
+    pub async fn assist(&self, leader: TransactionId, snapshot: Timestamp) -> Result<()> {
+        self.request(Request::Assist(leader)).await?;
+        let snapshot = if planted!(sql_worker_takes_own_snapshot) {
+            self.take_snapshot().await?
+        } else {
+            snapshot
+        };
+        self.0.courtesy.begin(self.0.engine.clone());
+        let state = &mut *self.state();
+        (state.isolation, state.snapshot) = (Isolation::RepeatableRead, Some(snapshot));
+        Ok(())
     }
 
     /// See [`Request::Cut`].

@@ -5,12 +5,7 @@
 //! client something can't start over, so it gets a rerun point in *midway*. That is like a savepoint, except that
 //! returning to it drops the premises, where a savepoint would verify them.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::time::Duration;
-
-use smallvec::SmallVec;
-use tokio::time::Instant;
 
 use tidepool_base::Shortcut;
 
@@ -18,13 +13,13 @@ use super::buffer::Step;
 use super::draws::Draws;
 use super::guess::Guess;
 use super::habit::IncrementHabits;
+use super::inheritance::Inheritance;
+use super::premises::Premises;
 use super::rehearsal::Staging;
 use super::waits::Waits;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
-use crate::{EngineError, Request, RowKey, SchemaPremise};
+use crate::{EngineError, Request};
 
-/// How long it may go on working before its premises are verified. A wrong one may lead it into a loop that never ends.
-const PATIENCE: Duration = Duration::from_millis(250);
 /// A loop that makes requests never uses up a time slice, so its steps are counted too.
 const STEPS_PER_LOOK: u32 = 256;
 
@@ -47,33 +42,8 @@ pub(super) struct Attempt {
     pub midway: Option<Midway>,
     pub draws: Draws,
     pub increment_habits: IncrementHabits,
-    /// If an earlier run has left it locks, of which its slots know nothing: their keys. See `inheritance.rs`.
-    pub inherited: Option<BTreeSet<RowKey>>,
-    /// The rows on which an earlier run may have left a reservation.
-    pub reserved_before: BTreeSet<RowKey>,
+    pub inheritance: Inheritance,
     steps: u32,
-}
-
-/// What it has taken for granted. A return to the rerun point drops the whole value.
-#[derive(Default)]
-pub(super) struct Premises {
-    /// The slots that have one, in the order of their statements.
-    pub slots: SmallVec<[usize; 8]>,
-    /// Whether an increment is among those, if there are any.
-    pub has_increment: bool,
-    /// It has a row that is provisional, for all it knows.
-    pub is_following: bool,
-    pub has_forecast: bool,
-    /// It has told its followers that it will draw no more before its commit.
-    pub has_promised: bool,
-    /// It has used definitions ahead of a lock, from then on. They must be the same when it has that lock.
-    pub schema: Option<(SchemaPremise, Instant)>,
-    /// They were not, after a long wait, so the next run inherits its locks.
-    pub keeps_locks: bool,
-    /// The running statement has started ahead of the locks of earlier ones.
-    pub is_statement_early: bool,
-    /// The first of the looks in a row that have found it unverified.
-    pub since: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,26 +53,23 @@ pub(super) struct Midway {
     next_savepoint: Savepoint,
 }
 
-impl Premises {
-    pub fn is_in_chain(&self) -> bool {
-        self.is_following || self.has_forecast || self.has_promised
-    }
-}
-
 impl Attempt {
     /// Whether it may add a premise about a row.
     pub fn may_assume(&self) -> bool {
-        self.is_speculating && (!self.waits.has_waited || self.may_assume_after_wait())
+        self.is_speculating && self.waits.allow_premise(self.premises.has_rows())
+    }
+
+    /// Whether it has a place in a chain, or is on its way to one.
+    pub fn is_in_chain(&self) -> bool {
+        self.premises.chain.is_following() || self.staging.is_staged()
     }
 
     pub fn is_unverified(&self) -> bool {
-        !self.premises.slots.is_empty() || self.premises.is_following || self.staging.is_staged()
+        self.premises.is_unverified() || self.staging.is_staged()
     }
 
-    /// Whether it has gone ahead of a lock that can't be checked afterwards, as an insert's can.
     pub fn is_ahead_of_locks(&self) -> bool {
-        let Premises { slots, has_increment, is_following, .. } = &self.premises;
-        *has_increment && !slots.is_empty() || *is_following || self.staging.is_staged()
+        self.premises.is_ahead_of_locks() || self.staging.is_staged()
     }
 
     /// Counts one step of work, and says whether it has gone on unverified for too long.
@@ -112,9 +79,7 @@ impl Attempt {
         if !is_slice_over && !self.steps.is_multiple_of(STEPS_PER_LOOK) {
             return false;
         }
-        let (is_unverified, since) = (self.is_unverified(), &mut self.premises.since);
-        *since = is_unverified.then(|| since.unwrap_or_else(Instant::now));
-        since.is_some_and(|since| since.elapsed() >= PATIENCE)
+        self.premises.note_look(self.is_unverified())
     }
 }
 
@@ -172,8 +137,8 @@ impl Transaction {
     pub fn end_attempt(&self) {
         let state = &mut *self.state();
         (state.attempt.midway, state.attempt.is_speculating) = (None, false);
-        state.attempt.premises.is_statement_early = false;
-        state.attempt.waits.premises_from = None;
+        state.attempt.premises.set_statement_early(false);
+        state.attempt.waits.end_attempt();
         state.forget_needless_upgrades();
     }
 
@@ -182,8 +147,8 @@ impl Transaction {
         let stays = {
             let attempt = &self.state().attempt;
             attempt.midway.is_some()
-                || attempt.premises.keeps_locks
-                || attempt.waits.premises_from.is_some()
+                || attempt.premises.keeps_locks()
+                || attempt.waits.has_assumed()
         };
         stays && self.is_unverified()
     }
@@ -198,10 +163,10 @@ impl Transaction {
             let premises = std::mem::take(&mut attempt.premises);
             failure.take_if(|failure| failure.is_wrong_premise());
             failure.map_or(Ok(()), Err)?;
-            if premises.keeps_locks {
-                attempt.inherit(buffer.slots());
+            if premises.keeps_locks() {
+                attempt.inheritance.inherit(buffer.slots());
             }
-            premises.slots.iter().for_each(|&position| buffer.slot(position).premise = None);
+            premises.withdraw(buffer);
             attempt.midway.expect("one was set")
         };
         Box::pin(self.request(Request::Unfollow)).await?;

@@ -246,7 +246,7 @@ impl Transaction {
             ..LEAST_STREAK => 1,
             _ => streak.min(MOST_VALUES_PER_DRAW),
         };
-        if self.state().leave_inserts_behind() || self.state().attempt.premises.slots.is_empty() {
+        if self.state().leave_inserts_behind() || !self.state().attempt.premises.has_rows() {
             self.state().attempt.draws.note_draw_after_locks(sequence);
         } else {
             if most == 1 {
@@ -255,7 +255,7 @@ impl Transaction {
             self.observe(Source::Rows).await?;
         }
         let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast();
-        self.state().attempt.premises.has_promised |= is_last;
+        self.state().attempt.premises.chain.note_draw(is_last);
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
         match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
@@ -290,7 +290,7 @@ impl Transaction {
         self.give_back_spare_values();
         let used = std::mem::take(&mut self.state().attempt.draws.used);
         // Whoever drew one of them next would wait for its key, and may hold a row that the second run needs.
-        if self.state().attempt.premises.keeps_locks {
+        if self.state().attempt.premises.keeps_locks() {
             return;
         }
         used.into_iter().rev().for_each(|run| self.give_back(run));

@@ -6,7 +6,7 @@ use tidepool_base::{Change, planted};
 
 use super::buffer::Slot;
 use super::rehearsal::Staging;
-use super::{Increments, Result, Shared, State, Transaction};
+use super::{Result, Shared, State, Transaction};
 use crate::{Commit, EngineError, LockMode, ReadSet, Redefinition, Reply, Request, RowKey, Write};
 
 impl Transaction {
@@ -32,7 +32,9 @@ impl Transaction {
             return Err(error);
         }
         // A commit that fails with its predecessor ends the transaction, rerun point and all.
-        if self.state().attempt.midway.is_some() && self.state().attempt.premises.is_following {
+        if self.state().attempt.midway.is_some()
+            && self.state().attempt.premises.chain.is_following()
+        {
             self.leave_chains().await?;
         }
         if self.state().has_taken {
@@ -97,12 +99,11 @@ impl Transaction {
         state.buffer.check_size()?;
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
-        let may_stay =
-            state.attempt.midway.is_some() || state.attempt.waits.premises_from.is_some();
-        let is_tentative = may_stay && !state.attempt.premises.slots.is_empty();
-        if state.has_reserved && state.attempt.premises.schema.is_some() {
+        let may_stay = state.attempt.midway.is_some() || state.attempt.waits.has_assumed();
+        let is_tentative = may_stay && state.attempt.premises.has_rows();
+        if state.escrow.has_reserved() && state.attempt.premises.schema().is_some() {
             let State { attempt, buffer, .. } = &mut *state;
-            attempt.note_reservations(buffer.slots());
+            attempt.inheritance.note_reservations(buffer.slots());
         }
         // A lock of one that has spilled may have returned a row of its own.
         let edits = if state.has_spilled { Vec::new() } else { state.buffer.take_edits() };
@@ -123,11 +124,9 @@ impl Transaction {
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
         let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
-        let schema = state.attempt.premises.schema.as_ref().map(|(premise, _)| premise.clone());
+        let schema = state.attempt.premises.schema().map(|(premise, _)| premise.clone());
         let schema = schema.filter(|_| !planted!(sql_definitions_not_checked));
-        let may_pass_on = state.increments != Increments::Locked
-            && !state.has_locked_strictly
-            && !state.has_spilled;
+        let may_pass_on = state.escrow.may_pass_on() && !state.has_spilled;
         Ok(Some(Commit {
             writes,
             edits,
@@ -150,7 +149,7 @@ impl Transaction {
         }
         let may_hold_locks = self.has_closed_table_lock()
             || self.has_spilled()
-            || self.state().attempt.inherited.is_some()
+            || self.state().attempt.inheritance.is_heir()
             || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
         if may_hold_locks && !self.is_rehearsing() {
             Box::pin(self.own_up_to_taken_rows(false)).await;
@@ -197,7 +196,7 @@ impl State {
                 && matches!(slot.newest(), Some((_, Change::Put(_))))
         };
         self.has_taken
-            || self.attempt.inherited.is_some()
+            || self.attempt.inheritance.is_heir()
             || self.buffer.slots().iter().any(|it| is_only_locked(it) || is_put_back(it))
     }
 }

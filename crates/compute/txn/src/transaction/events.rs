@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidepool_base::{Change, Edits, Field, Fields, Guard, Increment, Key, Row, TreeId};
 
-use super::{Increments, Result, Transaction};
+use super::{Result, Transaction};
 use crate::intent::{Step, WriterId};
 use crate::{LockMode, Premise, RowKey, Write};
 
@@ -88,7 +88,7 @@ impl Transaction {
         if_narrow.guards.push(Guard::NoWiderThan { bytes: WIDEST_UNLOGGED_BYTES });
         let is_narrow = self.increment(row, if_narrow, is_declared).await?;
         // Deferred reservations overlap, so each would wait for the other's to become a lock.
-        let is_deferred = is_declared || self.state().increments == Increments::Deferred;
+        let is_deferred = self.state().escrow.defers(is_declared);
         if !is_narrow && (is_deferred || !self.increment(row, increment, false).await?) {
             return Ok(false);
         }

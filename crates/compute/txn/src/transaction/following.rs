@@ -1,4 +1,4 @@
-//! A transaction's part in chains: see [`Premise::Successor`](crate::Premise::Successor).
+//! A transaction's part in chains: see [`Premise::Successor`].
 //!
 //! A provisional row is one more assumption, which the commit verifies. So only a transaction that
 //! speculates may take one.
@@ -6,10 +6,52 @@
 use tidepool_base::Row;
 
 use super::{Result, State, Transaction};
-use crate::{LockMode, Reply, Request, RowKey};
+use crate::{KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey};
 
 /// A longer transaction is in no hurry, and would keep its followers waiting.
 const MAX_SLOTS: usize = 256;
+
+/// Until it leaves its chains.
+#[derive(Default)]
+pub(super) struct Chaining {
+    is_following: bool,
+    has_forecast: bool,
+    has_promised: bool,
+}
+
+impl Chaining {
+    /// Whether it has a row that is provisional, for all it knows.
+    pub fn is_following(&self) -> bool {
+        self.is_following
+    }
+
+    pub fn has_forecast(&self) -> bool {
+        self.has_forecast
+    }
+
+    /// Whether it has told its followers that it will draw no more before its commit.
+    pub fn has_promised(&self) -> bool {
+        self.has_promised
+    }
+
+    pub fn is_involved(&self) -> bool {
+        self.is_following || self.has_forecast || self.has_promised
+    }
+
+    /// For locks that it is about to ask for.
+    pub fn note_locks(&mut self, locks: &[KeyLock]) {
+        self.has_forecast |=
+            locks.iter().any(|it| matches!(it.2, Premise::Successor { forecast: Some(_), .. }));
+    }
+
+    pub fn note_row(&mut self, locked: &LockedRow) {
+        self.is_following |= locked.is_provisional();
+    }
+
+    pub fn note_draw(&mut self, is_last: bool) {
+        self.has_promised |= is_last;
+    }
+}
 
 impl Transaction {
     /// Whether preparing a forecast is worthwhile.
@@ -19,7 +61,7 @@ impl Transaction {
 
     /// Whether it has seen a row whose writer isn't known to have committed.
     pub fn is_following(&self) -> bool {
-        self.state().attempt.premises.is_following
+        self.state().attempt.premises.chain.is_following()
     }
 
     /// The newest committed row at a key that the transaction hasn't touched. It settles nothing
@@ -48,7 +90,7 @@ impl State {
     pub(super) fn may_lock_out_of_order(&self) -> bool {
         self.attempt.is_speculating
             && self.may_escrow()
-            && self.attempt.inherited.is_none()
+            && !self.attempt.inheritance.is_heir()
             && self.buffer.slots().len() <= MAX_SLOTS
     }
 

@@ -15,11 +15,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use tidepool_base::{mark, planted};
-use tokio::time::Instant;
 
 use super::attempt::Attempt;
 use super::buffer::Slot;
-use super::locks::Sequel;
+use super::settling::Sequel;
 use super::{Result, Shared, Transaction};
 use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise};
 
@@ -144,7 +143,7 @@ impl Transaction {
             self.observe(Source::Anything).await?;
             self.close_gate();
         }
-        if self.state().attempt.inherited.is_some() {
+        if self.state().attempt.inheritance.is_heir() {
             Box::pin(self.disinherit()).await?;
         }
         Ok(Verified(()))
@@ -165,7 +164,7 @@ impl Transaction {
     pub fn start_statement(&self) {
         self.give_back_spare_values();
         let attempt = &mut self.state().attempt;
-        attempt.premises.is_statement_early = attempt.is_unverified();
+        attempt.premises.set_statement_early(attempt.is_unverified());
     }
 
     fn is_in_attempt(&self) -> bool {
@@ -185,7 +184,7 @@ impl Transaction {
             self.discard_draws();
         }
         let state = &mut *self.state();
-        let (attempt, has_slots) = (&state.attempt, !state.attempt.premises.slots.is_empty());
+        let (attempt, has_slots) = (&state.attempt, state.attempt.premises.has_rows());
         match source {
             Source::Client => Prerequisite::None,
             Source::Definitions => {
@@ -201,8 +200,8 @@ impl Transaction {
                     false => Prerequisite::None,
                 }
             }
-            Source::StatementTime if attempt.premises.is_statement_early => Prerequisite::Rerun,
-            Source::Anything if attempt.is_unverified() || attempt.premises.is_in_chain() => {
+            Source::StatementTime if attempt.premises.is_statement_early() => Prerequisite::Rerun,
+            Source::Anything if attempt.is_unverified() || attempt.premises.chain.is_involved() => {
                 match planted!(sql_rehearsal_answers) && attempt.staging.is_rehearsal() {
                     true => Prerequisite::None,
                     false => Prerequisite::Verification,
@@ -215,13 +214,11 @@ impl Transaction {
     fn rely_on_definitions<'a>(&self, attempt: &'a mut Attempt) -> &'a mut Reliance {
         let ask = attempt.gate.as_ref().and_then(|gate| gate.reliance.as_ref());
         let reliance = ask.map(|ask| ask()).unwrap_or_default();
-        let (premise, _) = attempt.premises.schema.get_or_insert_with(|| {
-            let (version, has_place) =
-                (self.0.engine.schema_version(), attempt.inherited.is_some());
-            (SchemaPremise { version, reliance: reliance.clone(), has_place }, Instant::now())
-        });
-        premise.reliance.cover(&reliance);
-        &mut premise.reliance
+        attempt.premises.rely_on(&reliance, || SchemaPremise {
+            version: self.0.engine.schema_version(),
+            reliance: reliance.clone(),
+            has_place: attempt.inheritance.is_heir(),
+        })
     }
 
     /// Turns all premises into locks, and waits for all predecessors.
@@ -231,28 +228,22 @@ impl Transaction {
         }
         self.lock_premises(Sequel::Unknown).await?;
         self.leave_chains().await?;
-        self.state().attempt.premises.since = None;
+        self.state().attempt.premises.note_look(false);
         Ok(())
     }
 
     /// Takes the locks that the premises about rows stand for, in the order of their statements, with one request.
     async fn lock_premises(&self, sequel: Sequel) -> Result<()> {
-        if self.usable_state()?.attempt.premises.slots.is_empty()
-            || self.lock_assumed(sequel).await?
-        {
+        if !self.usable_state()?.attempt.premises.has_rows() || self.lock_assumed(sequel).await? {
             return Ok(());
         }
         Err(self.fail(EngineError::Rerun))
     }
 
     pub(super) async fn leave_chains(&self) -> Result<()> {
-        if self.state().attempt.premises.is_in_chain() {
+        if self.state().attempt.premises.chain.is_involved() {
             Box::pin(self.request(Request::LeaveChains)).await?;
-            {
-                let premises = &mut self.state().attempt.premises;
-                (premises.is_following, premises.has_forecast, premises.has_promised) =
-                    Default::default();
-            }
+            self.state().attempt.premises.chain = Default::default();
             self.check_schema()?;
         }
         Ok(())
@@ -262,17 +253,17 @@ impl Transaction {
     pub(super) fn check_schema(&self) -> Result<()> {
         let state = &mut *self.state();
         // Its followers go ahead of its own later waits, and fail with it. They may have used any definition.
-        if state.attempt.premises.has_forecast {
+        if state.attempt.premises.chain.has_forecast() {
             self.rely_on_definitions(&mut state.attempt).widen_to_database();
         }
-        if let Some((premise, since)) = &state.attempt.premises.schema
+        if let Some((premise, since)) = state.attempt.premises.schema()
             && !self.0.engine.schema_holds(premise)
             && !planted!(sql_definitions_not_checked)
         {
             mark!(definitions_change_before_a_lock);
             // The wait of an earlier run counts too. One for a recovery doesn't: all would then queue for the hot rows.
             let has_waited = (LONG_WAIT..self.0.engine.since_eviction()).contains(&since.elapsed())
-                || state.attempt.inherited.is_some();
+                || state.attempt.inheritance.is_heir();
             // Deferred increments wait in no queue, but would in a run that has inherited locks.
             let has_deferred =
                 (state.buffer.slots().iter()).any(|slot| slot.is_increment() && slot.is_deferred());
@@ -283,15 +274,16 @@ impl Transaction {
             let has_place =
                 state.buffer.slots().iter().any(|it| it.may_be_held() && !is_insert(it));
             // An insert that was left behind would be locked out of order.
-            state.attempt.premises.keeps_locks = has_waited
+            let keeps_locks = has_waited
                 && state.attempt.may_keep_locks()
-                && (has_place || state.attempt.inherited.is_some())
+                && (has_place || state.attempt.inheritance.is_heir())
                 && !has_deferred
-                && state.attempt.premises.slots.is_empty();
+                && !state.attempt.premises.has_rows();
+            state.attempt.premises.set_keeps_locks(keeps_locks);
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
-        if !state.attempt.premises.has_forecast && !state.attempt.is_unverified() {
-            state.attempt.premises.schema = None;
+        if !state.attempt.premises.chain.has_forecast() && !state.attempt.is_unverified() {
+            state.attempt.premises.forget_schema();
         }
         Ok(())
     }
@@ -304,7 +296,8 @@ impl Transaction {
             other => return other,
         };
         let state = &mut *self.state();
-        state.attempt.premises.keeps_locks = holds_locks && state.attempt.may_keep_locks();
+        let keeps_locks = holds_locks && state.attempt.may_keep_locks();
+        state.attempt.premises.set_keeps_locks(keeps_locks);
         Err(error)
     }
 }

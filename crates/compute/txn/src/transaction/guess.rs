@@ -96,7 +96,7 @@ impl Transaction {
 
     async fn find_snapshot(&self, guess: &Guess) -> Result<Timestamp> {
         // The snapshot would come after the wait for their locks.
-        if !self.state().attempt.premises.slots.is_empty() {
+        if self.state().attempt.premises.has_rows() {
             return Err(self.fail(EngineError::Rerun));
         }
         let snapshot = self.take_snapshot().await?;

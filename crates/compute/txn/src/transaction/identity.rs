@@ -10,7 +10,7 @@
 
 use tidepool_base::{Timestamp, TreeId};
 
-use super::{Locked, Result, State, Transaction, View};
+use super::{Locked, Result, Transaction, View};
 use crate::{Awaited, EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
 fn marks_of(row: &RowKey) -> [RowKey; 2] {
@@ -22,16 +22,60 @@ fn marks_against_key_share(row: &RowKey) -> [RowKey; 4] {
     [RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED, RowKey::SEIZED].map(|mark| row.marked(mark))
 }
 
-impl State {
+/// The rows that it has waited for without a snapshot, and has yet to lock.
+#[derive(Default)]
+pub(super) struct AwaitedRows(Vec<Awaited>);
+
+impl AwaitedRows {
+    fn in_tree(&self, tree: TreeId) -> impl Iterator<Item = &Awaited> + Clone {
+        self.0.iter().filter(move |it| it.row.tree == tree && it.behind.is_none())
+    }
+
     /// If so, it locks none of the tree's rows by a shortcut.
-    pub(super) fn has_awaited_in(&self, tree: TreeId) -> bool {
-        self.awaited.iter().any(|it| it.row.tree == tree && it.behind.is_none())
+    pub fn has_any_in(&self, tree: TreeId) -> bool {
+        self.in_tree(tree).next().is_some()
+    }
+
+    pub fn add(&mut self, awaited: Option<Awaited>) {
+        self.0.extend(awaited);
+    }
+
+    pub fn forget(&mut self, row: &RowKey) {
+        self.0.retain(|it| it.row != *row);
+    }
+
+    /// For one statement's rows. A wait for one of them is a wait for all.
+    pub fn join(&mut self, rows: &[RowKey]) {
+        for awaited in self.0.iter_mut().filter(|it| rows.contains(&it.row)) {
+            awaited.behind.take_if(|earlier| rows.contains(earlier));
+        }
+    }
+
+    /// To be turned away is to be refused, for all but this.
+    #[inline]
+    pub fn note_reply(&mut self, reply: Reply) -> Reply {
+        let Reply::TurnedAway(awaited) = reply else { return reply };
+        self.0.retain(|it| it.behind.is_none());
+        self.0.extend(awaited);
+        Reply::Refused
+    }
+
+    /// Forgets the waits for this row, and returns the earliest.
+    fn take(&mut self, row: &RowKey) -> Option<Awaited> {
+        self.0.extract_if(.., |it| it.row == *row && it.behind.is_none()).min_by_key(|it| it.since)
+    }
+
+    /// Since when it has waited in this row's tree, if that was only for other rows.
+    fn since_for_others_than(&self, row: &RowKey) -> Option<Timestamp> {
+        let awaited = self.in_tree(row.tree);
+        let is_another = awaited.clone().all(|it| it.row != *row);
+        awaited.map(|it| it.since).min().filter(|_| is_another)
     }
 }
 
 impl Transaction {
     pub fn has_awaited_in(&self, tree: TreeId) -> bool {
-        self.state().has_awaited_in(tree)
+        self.state().awaited.has_any_in(tree)
     }
 
     /// For a row that it has updated, and that gives up a key of a unique index. The lock turns away those who
@@ -76,22 +120,13 @@ impl Transaction {
 
     /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
     pub fn take_awaited(&self) -> Vec<Awaited> {
-        std::mem::take(&mut self.state().awaited)
+        std::mem::take(&mut self.state().awaited.0)
     }
 
     pub async fn set_awaited(&self, awaited: Vec<Awaited>) -> Result<()> {
         let Some(since) = awaited.iter().map(|it| it.since).min() else { return Ok(()) };
-        self.state().awaited = awaited;
+        self.state().awaited = AwaitedRows(awaited);
         self.request(Request::KeepMarks(since)).await.map(drop)
-    }
-
-    #[inline]
-    pub(super) fn note_turned_away(&self, reply: Reply) -> Reply {
-        let Reply::TurnedAway(awaited) = reply else { return reply };
-        let known = &mut self.state().awaited;
-        known.retain(|it| it.behind.is_none());
-        known.extend(awaited);
-        Reply::Refused
     }
 
     /// Whether any of these keys has been committed to after `snapshot`. It waits for no open transaction.
@@ -154,7 +189,7 @@ impl View {
     pub fn note_moved(&self, row: &RowKey) {
         let awaited = |since| Awaited { row: row.clone(), since, behind: None };
         let awaited = self.known_snapshot().map(awaited);
-        self.transaction().state().awaited.extend(awaited);
+        self.transaction().state().awaited.add(awaited);
     }
 
     /// What the lock of this key has found, if another transaction wrote that after the snapshot.
@@ -176,8 +211,7 @@ impl View {
         if transaction.is_rehearsing() {
             return Ok(None);
         }
-        let is_own = |it: &mut Awaited| it.row == *row && it.behind.is_none();
-        let awaited = transaction.state().awaited.extract_if(.., is_own).min_by_key(|it| it.since);
+        let awaited = transaction.state().awaited.take(row);
         let (Some(Awaited { since, .. }), true) = (&awaited, self.has_snapshot()) else {
             return Ok(awaited);
         };
@@ -189,7 +223,7 @@ impl View {
     pub async fn clear_doubts(&self, rows: &[RowKey]) -> Result<()> {
         for row in rows.iter().filter(|row| self.transaction().has_awaited_in(row.tree)) {
             let doubt = Box::pin(self.take_doubt_of(row)).await?;
-            self.transaction().state().awaited.extend(doubt);
+            self.transaction().state().awaited.add(doubt);
         }
         Ok(())
     }
@@ -215,13 +249,7 @@ impl View {
     /// for another row of that table, which may have had the entry then.
     pub async fn expect_same_entry(&self, entry: &RowKey, row: &RowKey) -> Result<()> {
         let transaction = self.transaction();
-        let since = {
-            let state = transaction.state();
-            let awaited =
-                state.awaited.iter().filter(|it| it.row.tree == row.tree && it.behind.is_none());
-            let is_another = awaited.clone().all(|it| it.row != *row);
-            awaited.map(|it| it.since).min().filter(|_| is_another)
-        };
+        let since = transaction.state().awaited.since_for_others_than(row);
         let Some(snapshot) = since else { return Ok(()) };
         match transaction.is_any_newer(vec![entry.clone()], snapshot).await? {
             true => Err(EngineError::ConcurrentUpdate),

@@ -10,6 +10,8 @@
 //! Its increments stay increments. If they became locks, a hot row would pass one run at a time, all behind would wait
 //! until the next DDL, and the queue would renew itself.
 
+use std::collections::BTreeSet;
+
 use tidepool_base::mark;
 
 use super::attempt::Attempt;
@@ -17,10 +19,26 @@ use super::buffer::Slot;
 use super::{Result, State, Transaction};
 use crate::{Request, RowKey};
 
+#[derive(Default)]
+pub(super) struct Inheritance {
+    /// If an earlier run has left it locks, of which its slots know nothing: their keys.
+    rows: Option<BTreeSet<RowKey>>,
+    /// The rows on which an earlier run may have left a reservation.
+    reserved_before: BTreeSet<RowKey>,
+}
+
 impl Attempt {
     /// Whether its locks would be good for another run. A provisional row is not, nor can a promise be taken back.
     pub fn may_keep_locks(&self) -> bool {
-        !self.premises.is_following && !self.premises.has_promised && !self.staging.is_rehearsal()
+        !self.premises.chain.is_following()
+            && !self.premises.chain.has_promised()
+            && !self.staging.is_rehearsal()
+    }
+}
+
+impl Inheritance {
+    pub fn is_heir(&self) -> bool {
+        self.rows.is_some()
     }
 
     /// A commit may have locked the keys of the premises too.
@@ -28,7 +46,7 @@ impl Attempt {
         self.note_reservations(slots);
         let slots = slots.iter().filter(|slot| slot.may_be_held() || slot.premise.is_some());
         mark!(second_run_keeps_locks);
-        self.inherited.get_or_insert_default().extend(slots.map(|slot| slot.row.clone()));
+        self.rows.get_or_insert_default().extend(slots.map(|slot| slot.row.clone()));
     }
 
     pub fn note_reservations(&mut self, slots: &[Slot]) {
@@ -39,13 +57,13 @@ impl Attempt {
     /// Whether the row's owner would count an earlier run's increment along with this one's. It may then refuse one
     /// that fits, so nothing is assumed of it.
     pub fn would_count_twice(&self, row: &RowKey) -> bool {
-        self.inherited.is_some() && self.reserved_before.contains(row)
+        self.rows.is_some() && self.reserved_before.contains(row)
     }
 
     /// Takes the inherited keys out of a request that gives up locks, and says whether that was all.
     #[inline]
     pub fn puts_off(&self, request: &mut Request) -> bool {
-        match (&self.inherited, request) {
+        match (&self.rows, request) {
             (Some(inherited), Request::Unlock(rows)) => {
                 rows.retain(|row| !inherited.contains(row));
                 rows.is_empty()
@@ -68,19 +86,23 @@ impl Transaction {
         }
         let has_forecast = {
             let state = &mut *self.state();
-            if !state.attempt.premises.keeps_locks || state.ended {
+            if !state.attempt.premises.keeps_locks() || state.ended {
                 return false;
             }
-            let State {
-                isolation, increments, allowance, awaited, attempt, buffer, snapshot, ..
-            } = std::mem::take(state);
-            *state = State { isolation, increments, allowance, awaited, ..State::default() };
-            (state.attempt.gate, state.attempt.inherited) = (attempt.gate, attempt.inherited);
-            state.attempt.reserved_before = attempt.reserved_before;
+            let State { isolation, escrow, allowance, awaited, attempt, buffer, snapshot, .. } =
+                std::mem::take(state);
+            *state = State {
+                isolation,
+                escrow: escrow.for_second_run(),
+                allowance,
+                awaited,
+                ..State::default()
+            };
+            (state.attempt.gate, state.attempt.inheritance) = (attempt.gate, attempt.inheritance);
             // A commit has taken its slots along, but then the second run has its commit in hand too.
-            state.attempt.inherit(buffer.slots());
+            state.attempt.inheritance.inherit(buffer.slots());
             snapshot.into_iter().for_each(|it| self.0.engine.release_snapshot(self.0.id, it));
-            attempt.premises.has_forecast
+            attempt.premises.chain.has_forecast()
         };
         !has_forecast || self.request(Request::LeaveChains).await.is_ok()
     }
@@ -90,9 +112,8 @@ impl Transaction {
         let (mut unlocked, mut weakened) = (Vec::new(), Vec::new());
         {
             let State { attempt, buffer, failure, .. } = &mut *self.state();
-            attempt.reserved_before.clear();
-            let rows = attempt.inherited.take().filter(|_| failure.is_none()).unwrap_or_default();
-            for row in rows {
+            let Inheritance { rows, .. } = std::mem::take(&mut attempt.inheritance);
+            for row in rows.filter(|_| failure.is_none()).unwrap_or_default() {
                 match buffer.find(&row) {
                     Some(slot) if slot.newest().is_some() => {}
                     Some(&Slot { mode: Some(mode), .. }) => weakened.push((row, mode)),

@@ -1,25 +1,15 @@
-//! Row locks, and the assumptions and reservations that stand in for them.
+//! Row locks, and the inserts and checks that take one or assume it.
 
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{
-    Change, Edit, Edits, Increment, Row, Shortcut, Timestamp, TreeId, mark, planted,
-};
+use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
-use super::{Increments, Isolation, LockUse, Result, Source, State, Transaction};
+use super::settling::{Sequel, Wanted};
+use super::{LockUse, Result, Source, State, Transaction};
 use crate::intent::Covered;
-use crate::{
-    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,
-};
-
-const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
-/// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
-const FIRST_LOCKS_AHEAD: usize = 32;
-const GROWTH_OF_LOCKS_AHEAD: usize = 8;
-/// The row's owner keeps each reservation apart, so a transaction that goes on adding to one row locks it.
-const MOST_DEFERRED_INCREMENTS: u8 = 250;
+use crate::{EngineError, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy};
 
 /// A key that the transaction has locked.
 #[derive(Debug, PartialEq, Eq)]
@@ -35,28 +25,11 @@ pub struct Locked {
 
 /// What one request has got of the locks that it asked for.
 #[derive(PartialEq, Eq)]
-enum Grant {
+pub(super) enum Grant {
     All,
     NotAll,
     /// None, since their rows would take too much memory. A single lock is never refused so.
     TooWide,
-}
-
-/// What comes after the assumptions are settled.
-#[derive(PartialEq, Eq)]
-pub(super) enum Sequel {
-    Unknown,
-    /// A read, which may well be of a row that was incremented.
-    Read,
-    /// A [`Premise::Incumbent`] on each of these, which can share the request.
-    Lock(SmallVec<[Wanted; 1]>),
-}
-
-#[derive(PartialEq, Eq)]
-pub(super) struct Wanted {
-    pub position: usize,
-    pub mode: LockMode,
-    pub forecast: Option<Arc<Increment>>,
 }
 
 impl Transaction {
@@ -97,72 +70,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Locks many keys in few round trips, so that locking or inserting each costs no request. If the
-    /// rows are wide it keeps only the first locks, so the caller must still lock each that it needs.
-    pub async fn lock_ahead(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.lock_while_narrow(rows, mode, WaitPolicy::Wait).await
-    }
-
-    /// The same for those of the keys that no one else has locked.
-    pub async fn lock_free(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
-        self.lock_while_narrow(rows, mode, WaitPolicy::Skip).await
-    }
-
-    /// The same for keys to be inserted, except that it may give up if one is taken.
-    pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
-        // A rehearsal's keys may come of stale rows, and so be taken, and be others than its performance's.
-        if self.state().attempt.staging.is_staged() {
-            return Ok(());
-        } else if self.state().assumes_free_since().is_some() {
-            return if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) };
-        }
-        self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
-    }
-
-    /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
-    /// much as it may keep.
-    async fn lock_while_narrow(
-        &self,
-        mut rows: &[RowKey],
-        mode: LockMode,
-        wait: WaitPolicy,
-    ) -> Result<()> {
-        if !self.prepare_to_lock(rows, mode).await? {
-            return Ok(());
-        }
-        let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
-        while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
-            let (pace, seen) = (self.state().locking_pace(tree), fresh.len());
-            let (run, rest) = rows.split_at(pace.min(rows.len()));
-            let positions = self.slots_to_lock(run, mode)?;
-            let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
-            fresh.extend(positions.iter().copied().filter(was_free));
-            match self.lock_at_once(&positions, mode, wait).await? {
-                Grant::TooWide => {
-                    fresh.truncate(seen);
-                    self.state()
-                        .locking_paces
-                        .insert(tree, run.len().div_ceil(GROWTH_OF_LOCKS_AHEAD));
-                    continue;
-                }
-                Grant::NotAll if wait != WaitPolicy::Skip => break,
-                Grant::All | Grant::NotAll => rows = rest,
-            }
-            let state = &mut *self.state();
-            let bytes_of = |&position: &usize| state.buffer.slots()[position].held_bytes();
-            let run_bytes: usize = fresh[seen..].iter().map(bytes_of).sum();
-            bytes += run_bytes;
-            let fit = MAX_BYTES_LOCKED_AHEAD.saturating_mul(run.len()) / run_bytes.max(1);
-            let next = pace.max(GROWTH_OF_LOCKS_AHEAD * run.len()).min(fit.max(1));
-            if next != pace {
-                state.locking_paces.insert(tree, next);
-            }
-        }
-        self.keep_first_locks(&fresh).await.map(drop)
-    }
-
     /// Returns whether any of the keys is still to be locked.
-    async fn prepare_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
+    pub(super) async fn prepare_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
         let is_held = |row| self.state().holds(row, mode);
         if rows.iter().all(is_held) {
             return self.usable_state().map(|_| false);
@@ -175,7 +84,7 @@ impl Transaction {
     }
 
     /// The positions of those that lack the lock, each once.
-    fn slots_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<Vec<usize>> {
+    pub(super) fn slots_to_lock(&self, rows: &[RowKey], mode: LockMode) -> Result<Vec<usize>> {
         let mut positions = Vec::with_capacity(rows.len());
         for row in rows {
             let mut state = self.usable_state()?;
@@ -189,26 +98,6 @@ impl Transaction {
             positions.retain(|position| seen.insert(*position));
         }
         Ok(positions)
-    }
-
-    /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the
-    /// last ones if the rows are more than one commit should write. Returns whether it kept all.
-    async fn keep_first_locks(&self, positions: &[usize]) -> Result<bool> {
-        let (mut bytes, mut surplus) = (0, Vec::new());
-        for &position in positions {
-            let buffer = &mut self.state().buffer;
-            let slot = buffer.slot(position);
-            if bytes < MAX_BYTES_LOCKED_AHEAD {
-                bytes += slot.held_bytes();
-            } else if slot.mode.is_some() {
-                surplus.push(slot.row.clone());
-                buffer.forget_unused(position);
-            }
-        }
-        match surplus.is_empty() {
-            true => Ok(true),
-            false => self.request(Request::Unlock(surplus)).await.map(|_| false),
-        }
     }
 
     /// The strongest lock that the transaction holds on a key.
@@ -252,7 +141,7 @@ impl Transaction {
     pub async fn forget_unless_locked(&self, row: &RowKey) -> Result<()> {
         let was_requested = {
             let mut state = self.usable_state()?;
-            assert!(state.savepoints.is_empty() && state.attempt.premises.slots.is_empty());
+            assert!(state.savepoints.is_empty() && !state.attempt.premises.has_rows());
             let Some(position) = state.buffer.position(row) else { return Ok(()) };
             let slot = state.buffer.slot(position);
             if !slot.is_blank() {
@@ -339,78 +228,6 @@ impl Transaction {
         }
     }
 
-    /// Whether [`Self::increment`] can succeed at all, so that preparing one is worthwhile.
-    pub fn may_escrow(&self) -> bool {
-        self.state().may_escrow()
-    }
-
-    /// Adds to a row without locking or reading it, if the transaction may. If this returns true
-    /// the statement has updated one row. If false nothing was done: use an ordinary lock.
-    /// `is_declared` says that the statement's table has `increments = deferred`.
-    pub async fn increment(
-        &self,
-        row: &RowKey,
-        increment: Increment,
-        is_declared: bool,
-    ) -> Result<bool> {
-        self.give_back_spare_values();
-        let is_last = std::mem::take(&mut self.state().attempt.is_commit_next);
-        self.settle_earlier_requirement(row).await?;
-        let is_deferred = is_declared || self.state().increments == Increments::Deferred;
-        let may_add_to = |slot: &Slot| {
-            is_deferred
-                && slot.is_increment()
-                && (1..MOST_DEFERRED_INCREMENTS).contains(&slot.deferred_increments)
-        };
-        if is_deferred && self.state().buffer.find(row).is_some_and(may_add_to) {
-            // A slot has room for one premise.
-            self.observe(Source::Rows).await?;
-        }
-        let (position, mut edits) = {
-            let mut state = self.usable_state()?;
-            let is_wanted = is_deferred || Shortcut::Escrow.is_on();
-            if !is_wanted || !state.may_escrow() || state.has_awaited_in(row.tree) {
-                return Ok(false);
-            }
-            let position = state.buffer.touch(row)?;
-            let slot = state.buffer.slot(position);
-            let (earlier, count) = match slot.newest() {
-                _ if slot.mode > Some(LockMode::KeyShare) => return Ok(false),
-                None => (Edits::new(), 0),
-                Some((_, Change::Edit(edits))) if may_add_to(slot) => {
-                    (edits.clone(), slot.deferred_increments)
-                }
-                Some(_) => return Ok(false),
-            };
-            slot.deferred_increments = count + u8::from(is_deferred);
-            if is_deferred && !state.trees_with_deferred.contains(&row.tree) {
-                state.trees_with_deferred.push(row.tree);
-            }
-            // In a run that has inherited it, its reservation might have to become a lock.
-            state.attempt.waits.is_unrepeatable |= is_deferred;
-            if count == 0 && state.may_assume_rows() && !state.attempt.would_count_twice(row) {
-                let change = Change::Edit(increment.edits.clone());
-                state.assume(position, Premise::escrow(increment));
-                return state.write(position, change).map(|()| true);
-            }
-            state.note_requested(position);
-            (position, earlier)
-        };
-        increment.edits.iter().for_each(|edit| edit.append_to(&mut edits));
-        mark!(last_increment_shares_its_row, is_last && !is_deferred);
-        let is_exclusive = !is_deferred && !is_last;
-        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
-        match Box::pin(self.request(reserve)).await? {
-            Reply::Reserved => {
-                let mut state = self.state();
-                state.has_reserved = true;
-                state.write(position, Change::Edit(edits)).map(|()| true)
-            }
-            Reply::Refused => Ok(false),
-            reply => unreachable!("{reply:?} to a reservation"),
-        }
-    }
-
     /// [`super::View::require`], for a check of its own.
     pub async fn require(&self, row: &RowKey) -> Result<bool> {
         self.view().require(row).await
@@ -425,7 +242,7 @@ impl Transaction {
         let mut state = self.usable_state()?;
         let position = state.buffer.touch(row)?;
         let (may_assume, now) = (state.may_assume_rows(), state.buffer.take_step());
-        let has_awaited = state.has_awaited_in(row.tree);
+        let has_awaited = state.awaited.has_any_in(row.tree);
         let slot = state.buffer.slot(position);
         if let Some((_, change)) = slot.newest() {
             return Ok(Some(*change != Change::Delete));
@@ -496,7 +313,7 @@ impl Transaction {
         Ok(all_locked)
     }
 
-    async fn lock_at_once(
+    pub(super) async fn lock_at_once(
         &self,
         positions: &[usize],
         mode: LockMode,
@@ -541,7 +358,7 @@ impl Transaction {
     /// A stronger lock usually stands in for a foreign key's check that was only assumed. But if a
     /// savepoint lies between them, a rollback needs the weaker lock to go back to.
     #[inline]
-    async fn settle_earlier_requirement(&self, row: &RowKey) -> Result<()> {
+    pub(super) async fn settle_earlier_requirement(&self, row: &RowKey) -> Result<()> {
         let is_earlier = {
             let state = self.state();
             state.savepoints.steps().next_back().is_some_and(|savepoint| {
@@ -578,14 +395,15 @@ impl Transaction {
     /// Locks rows in the order given, each as [`Premise::Incumbent`], in one round trip if none is busy.
     /// Says whether it could, and holds only the first if they are wide. The transaction must have done no more than require them.
     pub async fn lock_incumbents(&self, rows: &[RowKey], mode: LockMode) -> Result<bool> {
-        if rows.first().is_some_and(|first| rows.len() > self.state().locking_pace(first.tree)) {
+        if rows.first().is_some_and(|first| rows.len() > self.state().locking_paces.of(first.tree))
+        {
             return Ok(false);
         }
         let mut wanted = SmallVec::new();
         for row in rows {
             self.settle_earlier_requirement(row).await?;
             let mut state = self.usable_state()?;
-            if state.has_spilled || !state.is_untouched(row) || state.has_awaited_in(row.tree) {
+            if state.has_spilled || !state.is_untouched(row) || state.awaited.has_any_in(row.tree) {
                 return Ok(false);
             }
             wanted.push(Wanted { position: state.buffer.touch(row)?, mode, forecast: None });
@@ -594,108 +412,18 @@ impl Transaction {
         let fresh: SmallVec<[usize; 8]> =
             wanted.iter().map(|it: &Wanted| it.position).filter(was_free).collect();
         let is_locked = wanted.is_empty() || self.lock_assumed(Sequel::Lock(wanted)).await?;
-        // They are one statement's, so a wait for one of them is a wait for all.
-        for awaited in self.state().awaited.iter_mut().filter(|it| rows.contains(&it.row)) {
-            awaited.behind.take_if(|earlier| rows.contains(earlier));
-        }
+        self.state().awaited.join(rows);
         Ok(is_locked && self.keep_first_locks(&fresh).await?)
-    }
-
-    /// Takes all that was assumed in one request. Returns false if that was refused.
-    pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
-        let is_plain =
-            matches!(sequel, Sequel::Lock(_)) && !self.state().attempt.staging.is_staged();
-        let expected =
-            if is_plain { self.state().attempt.draws.expect_after_locks() } else { None };
-        if let Some(sequence) = expected {
-            Box::pin(self.request_raw(Request::DrawEarly(sequence))).await?;
-        }
-        let rest = match sequel {
-            Sequel::Lock(_) => None,
-            Sequel::Read => Some(Sequel::Read),
-            Sequel::Unknown => Some(Sequel::Unknown),
-        };
-        let (positions, needs) = self.state().needs(sequel);
-        // A reservation has no mode.
-        let mode_of = |(_, mode, premise): &KeyLock| {
-            (!matches!(premise, Premise::Allows { .. })).then_some(*mode)
-        };
-        let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
-
-        let (is_wary, schema_version) = (self.state().is_wary(), self.0.engine.schema_version());
-        let guarded = self.state().first_guard_judged_late(&positions, &needs);
-        let reply = match guarded {
-            None if !is_wary => self.request(Request::Acquire(needs)).await,
-            Some(last) if !is_wary && rest.is_some() => {
-                Box::pin(self.acquire_through(needs, last)).await
-            }
-            _ => Box::pin(self.acquire_warily(needs)).await,
-        };
-        let answers = match reply {
-            Ok(Reply::Locked(answers)) => answers,
-            Ok(Reply::Refused) => return Ok(false),
-            Ok(reply) => unreachable!("{reply:?} to locks"),
-            Err(error) if self.state().attempt.premises.slots.is_empty() => return Err(error),
-            // Even a deadlock or a timeout belongs to the statement that should have taken the
-            // lock.
-            Err(_) => return Err(self.fail(EngineError::Rerun)),
-        };
-        let rest = rest.filter(|_| answers.len() < positions.len());
-        assert!(rest.is_some() || answers.len() == positions.len());
-
-        let mut all_hold = true;
-        for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
-            let mut state = self.state();
-            match (mode, answer) {
-                (Some(mode), Some(locked)) => all_hold &= state.record_lock(position, mode, locked),
-                (Some(mode @ LockMode::NoKeyUpdate), None) => {
-                    let absent = LockedRow { row: None, changed: Timestamp::ZERO };
-                    all_hold &= state.record_lock(position, mode, absent);
-                }
-                (Some(mode), None) => {
-                    let slot = state.buffer.slot(position);
-                    (slot.mode, slot.premise, slot.is_known_present) = (Some(mode), None, true);
-                    slot.uses.add(mode);
-                }
-                (None, _) => {
-                    state.buffer.slot(position).premise = None;
-                    state.has_reserved = true;
-                }
-            }
-        }
-        if !all_hold {
-            return Err(self.fail(EngineError::Rerun));
-        }
-        {
-            let State { attempt, buffer, .. } = &mut *self.state();
-            attempt.premises.slots.retain(|position| buffer.slots()[*position].premise.is_some());
-        }
-        let had_premise = self.state().attempt.premises.schema.is_some();
-        self.check_schema()?;
-        // Others may have taken its forecast before it heard of the grant, and gone on with older definitions than it will.
-        let has_forecast = self.state().attempt.premises.has_forecast;
-        if has_forecast && !had_premise && self.0.engine.schema_version() != schema_version {
-            self.leave_chains().await?;
-        }
-        match rest {
-            Some(sequel) => Box::pin(self.lock_assumed(sequel)).await,
-            None => Ok(true),
-        }
     }
 }
 
 impl State {
-    fn assumes_free_since(&self) -> Option<Timestamp> {
+    pub(super) fn assumes_free_since(&self) -> Option<Timestamp> {
         self.spill.as_ref()?.assumes_free_since()
     }
 
     pub(super) fn is_untouched(&self, row: &RowKey) -> bool {
         self.buffer.find(row).is_none_or(Slot::is_at_most_required)
-    }
-
-    /// How many of a tree's rows one request may lock ahead.
-    fn locking_pace(&self, tree: TreeId) -> usize {
-        self.locking_paces.get(&tree).copied().unwrap_or(FIRST_LOCKS_AHEAD)
     }
 
     /// Whether locking a row again would tell nothing new, so that no assumption need be settled first.
@@ -704,110 +432,6 @@ impl State {
             && self.buffer.find(row).is_some_and(|slot| {
                 slot.mode >= Some(mode.max(LockMode::Share)) && !slot.is_increment()
             })
-    }
-
-    pub(super) fn may_escrow(&self) -> bool {
-        self.increments != Increments::Locked
-            && !self.has_spilled
-            && !(planted!(second_run_locks_its_increments) && self.attempt.inherited.is_some())
-            && self.isolation == Isolation::ReadCommitted
-    }
-
-    fn assume(&mut self, position: usize, premise: Premise) {
-        if self.attempt.waits.has_waited && self.attempt.premises.slots.is_empty() {
-            self.attempt.waits.premises_from = Some(match premise {
-                Premise::Present => self.buffer.slots()[position].required_at,
-                _ => self.buffer.now(),
-            });
-        }
-        self.savepoints.note_touched(position);
-        self.attempt.premises.has_increment &= !self.attempt.premises.slots.is_empty();
-        self.attempt.premises.has_increment |= matches!(premise, Premise::Allows { .. });
-        let slot = self.buffer.slot(position);
-        slot.forget_vain_request();
-        match slot.premise.replace(premise) {
-            // The new one implies it, but a rollback of the new one must not release the row.
-            Some(Premise::Present) => {
-                slot.requested_at = slot.requested_at.or(Some(slot.required_at))
-            }
-            _ => self.attempt.premises.slots.push(position),
-        }
-    }
-
-    /// Lets a lock or a draw go ahead of the assumptions, if there are some and all are of inserts.
-    /// Then they cost no request of their own, and the commit can keep an early timestamp.
-    pub(super) fn leave_inserts_behind(&mut self) -> bool {
-        let is_insert = |&position: &usize| {
-            matches!(self.buffer.slots()[position].premise, Some(Premise::Absent | Premise::Late))
-        };
-        let assumed = &self.attempt.premises.slots;
-        let may =
-            self.may_lock_out_of_order() && !assumed.is_empty() && assumed.iter().all(is_insert);
-        for &position in assumed.iter().filter(|_| may) {
-            self.buffer.slot(position).premise = Some(Premise::Late);
-        }
-        may
-    }
-
-    /// What settles each assumption, and then what the sequel needs. With their slots.
-    fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<KeyLock>) {
-        // A reservation is passed on sooner than a lock, but must become one before it is read. A
-        // place in a chain is passed on sooner still.
-        let follows = self.may_follow() && sequel != Sequel::Unknown;
-        let reserves = sequel != Sequel::Read && !follows;
-        let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };
-        let is_successor = follows
-            && !wanted.is_empty()
-            && wanted.iter().all(|it| self.may_follow_on(it.position, it.mode));
-        // The first inserts are settled all the same: that is where a repeated request is turned
-        // away, which should not be after it has joined a chain.
-        let has_locks = self.buffer.slots().iter().any(|slot| slot.mode.is_some());
-        let is_ahead = is_successor
-            && has_locks
-            && self.attempt.waits.premises_from.is_none()
-            && self.leave_inserts_behind();
-        let need_of = |&position: &usize| {
-            let slot = &self.buffer.slots()[position];
-            let is_exclusive = !slot.is_deferred();
-            let premise = match &slot.premise {
-                Some(Premise::Present) => {
-                    return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
-                }
-                Some(Premise::Allows { increment, .. }) if reserves || !is_exclusive => {
-                    match is_exclusive && self.attempt.increment_habits.expects_read(slot.row.tree)
-                    {
-                        true => Premise::Incumbent,
-                        false => Premise::Allows { increment: increment.clone(), is_exclusive },
-                    }
-                }
-                Some(Premise::Allows { increment, .. })
-                    if follows && self.may_follow_on(position, LockMode::NoKeyUpdate) =>
-                {
-                    Premise::successor(self.may_forecast().then(|| increment.clone()), false)
-                }
-                Some(Premise::Absent) => Premise::FetchUnlessTaken,
-                Some(Premise::Late) => Premise::Late,
-                _ => Premise::Incumbent,
-            };
-            (slot.row.clone(), LockMode::NoKeyUpdate, premise)
-        };
-        let mut positions =
-            if is_ahead { SmallVec::new() } else { self.attempt.premises.slots.clone() };
-        // The lock settles a foreign key's check of the same row.
-        positions.retain(|assumed| wanted.iter().all(|it| it.position != *assumed));
-        let mut needs: Vec<_> = positions.iter().map(need_of).collect();
-        for Wanted { position, mode, forecast } in wanted {
-            let premise = match is_successor {
-                true => Premise::successor(forecast, is_ahead),
-                false => Premise::Incumbent,
-            };
-            needs.push((self.buffer.slot(position).row.clone(), mode, premise));
-            positions.push(position);
-        }
-        self.attempt.premises.has_forecast |=
-            needs.iter().any(|it| matches!(it.2, Premise::Successor { forecast: Some(_), .. }));
-        positions.iter().for_each(|&position| self.note_requested(position));
-        (positions, needs)
     }
 
     /// A lock dates from the first statement that needed it, however late it is asked for.
@@ -839,7 +463,7 @@ impl State {
             self.buffer.restore(position, &own.intents[0], &spill.undone);
             locked.row = own.row.map(Row::from);
         }
-        self.attempt.premises.is_following |= locked.is_provisional();
+        self.attempt.premises.chain.note_row(&locked);
 
         let is_unchanged = self.snapshot.is_none_or(|snapshot| locked.changed <= snapshot);
         let slot = self.buffer.slot(position);
@@ -878,12 +502,12 @@ impl State {
 }
 
 impl Slot {
-    fn is_blank(&self) -> bool {
+    pub(super) fn is_blank(&self) -> bool {
         self.newest().is_none() && self.mode.is_none() && self.premise.is_none()
     }
 
     /// A request that was skipped or refused must not make a later lock seem older than it is.
-    fn forget_vain_request(&mut self) {
+    pub(super) fn forget_vain_request(&mut self) {
         if self.is_blank() {
             self.requested_at = None;
         }

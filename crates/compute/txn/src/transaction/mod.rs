@@ -4,6 +4,7 @@
 //! Both are cheap handles to shared state, for use by one task: one call at a time, and every
 //! future runs to its end unless the whole transaction is dropped. See `README.md` here.
 
+mod ahead;
 mod assisting;
 mod attempt;
 mod buffer;
@@ -17,15 +18,18 @@ mod gate;
 mod guess;
 mod habit;
 mod identity;
+mod increments;
 mod inheritance;
 mod interrupt;
 mod locks;
+mod premises;
 mod queue;
 mod rehearsal;
 mod requests;
 mod reserved;
 mod savepoints;
 mod scanner;
+mod settling;
 mod spill;
 mod table_locks;
 mod two_phase;
@@ -35,12 +39,12 @@ mod waits;
 mod wary;
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 
+pub use assisting::Courtesy;
 use attempt::Attempt;
 use buffer::Buffer;
 pub use doubt::Doubt;
@@ -49,6 +53,8 @@ pub use events::{EventBlock, RecordedEvent};
 pub use gate::{Gate, Source, Verified};
 pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
+use increments::Escrow;
+pub use increments::Increments;
 pub use interrupt::Interrupt;
 use interrupt::TimeSlice;
 pub use locks::Locked;
@@ -57,18 +63,17 @@ pub use rehearsal::{RehearsalHabit, Script};
 pub use savepoints::Savepoint;
 use savepoints::Savepoints;
 pub use scanner::Scanner;
-use smallvec::SmallVec;
 use spill::{Allowance, Spill};
 pub use spill::{
-    Delegation, Landing, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers, note_key,
-    noted_tree, noted_writer,
+    Assignment, Delegation, Landing, Mandate, PieceId, Receipt, TreeUse, clean_up_after_writers,
+    note_key, noted_tree, noted_writer,
 };
 use table_locks::TableLocks;
 use tidepool_base::{Change, Row, Timestamp, TransactionId, TreeId};
 pub use two_phase::{Decision, Prepared, list_prepared};
 pub use uses::LockUse;
 pub use view::{Loan, View, ViewAge};
-use view::{Reads, ViewState};
+use view::{Reads, Views};
 
 use crate::{Cost, Engine, EngineError, Request, RowKey};
 
@@ -82,18 +87,6 @@ pub enum Isolation {
     Serializable,
 }
 
-/// The setting `tidepool.increments`: which increments of one row may overlap.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Increments {
-    /// None.
-    Locked,
-    /// Those of transactions whose commit is in hand.
-    #[default]
-    Committing,
-    /// Also those of open transactions.
-    Deferred,
-}
-
 /// Ends, rolling back, at [`Self::rollback`] or when its last handle or view is dropped.
 #[derive(Clone)]
 pub struct Transaction(Rc<Shared>);
@@ -103,46 +96,35 @@ struct Shared {
     id: TransactionId,
     interrupt: Arc<Interrupt>,
     slice: TimeSlice,
+    courtesy: Courtesy,
     state: RefCell<State>,
 }
 
 #[derive(Default)]
 struct State {
     isolation: Isolation,
-    increments: Increments,
-    /// The trees in which it has made a deferred increment, whatever the setting is by now.
-    trees_with_deferred: smallvec::SmallVec<[TreeId; 2]>,
-    /// It has rows from a time when the setting was [`Increments::Locked`].
-    has_locked_strictly: bool,
+    escrow: Escrow,
     attempt: Attempt,
     buffer: Buffer,
     savepoints: Savepoints,
-    /// Whether any slot may hold a reservation.
-    has_reserved: bool,
     redefinition: crate::Redefinition,
     /// Whether it has taken rows from the head of a queue.
     has_taken: bool,
     /// Of the requests that other transactions have carried for it.
     carried_cost: Cost,
-    views: SmallVec<[ViewState; 2]>,
-    offered: view::Offered,
+    views: Views,
     /// Of the whole transaction, above READ COMMITTED.
     snapshot: Option<Timestamp>,
     /// See [`View::memo`].
     memo: Option<Rc<dyn std::any::Any>>,
     reads: Reads,
     checks: checks::Checks,
-    /// See [`State::locking_pace`].
-    locking_paces: BTreeMap<TreeId, usize>,
+    locking_paces: ahead::LockingPaces,
     table_locks: TableLocks,
     allowance: Allowance,
     spill: Option<Box<Spill>>,
     has_spilled: bool,
-    /// If it is a worker.
-    courtesy: Option<Box<assisting::Courtesy>>,
-
-    /// See `identity.rs`.
-    awaited: Vec<crate::Awaited>,
+    awaited: identity::AwaitedRows,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
     ended: bool,
@@ -161,8 +143,8 @@ impl Transaction {
     ) -> Result<Transaction> {
         let id = engine.begin()?;
         let state = RefCell::new(State { isolation, ..State::default() });
-        let slice = TimeSlice::default();
-        Ok(Transaction(Rc::new(Shared { engine, id, interrupt, slice, state })))
+        let (slice, courtesy) = Default::default();
+        Ok(Transaction(Rc::new(Shared { engine, id, interrupt, slice, courtesy, state })))
     }
 
     /// A separate READ COMMITTED transaction that is interrupted along with this one: for work
@@ -211,13 +193,6 @@ impl Transaction {
         let mut state = self.state();
         assert!(state.snapshot.is_none() || state.isolation == isolation);
         state.isolation = isolation;
-    }
-
-    pub fn set_increments(&self, increments: Increments) {
-        let state = &mut *self.state();
-        state.has_locked_strictly |=
-            state.increments == Increments::Locked && !state.buffer.slots().is_empty();
-        state.increments = increments;
     }
 
     /// The error that ended the transaction's use for good, if one has.
@@ -307,7 +282,7 @@ impl Transaction {
 
     async fn yield_thread(&self) {
         tokio::task::yield_now().await;
-        self.give_way().await;
+        self.0.courtesy.give_way().await;
         self.0.slice.start_next();
     }
 
@@ -362,7 +337,7 @@ impl Transaction {
     /// so call it just before the commit.
     pub fn discard_tree(&self, tree: TreeId) {
         let mut state = self.state();
-        assert!(state.attempt.premises.slots.is_empty());
+        assert!(!state.attempt.premises.has_rows());
         state.buffer.discard_tree(tree);
     }
 
@@ -410,7 +385,7 @@ impl State {
         self.buffer.write(position, change, |above, through| {
             savepoints.any_within(above, through)
                 || rerun_point.is_some_and(|step| above < step && step <= through)
-                || views.iter().any(|view| view.lies_within(above, through))
+                || views.any_within(above, through)
         })
     }
 }

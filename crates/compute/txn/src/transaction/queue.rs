@@ -120,7 +120,7 @@ impl View {
             taken.push(position);
         }
         // One from before may not, and only an ordinary lock tells when the row was written.
-        if transaction.state().views.iter().any(|view| view.has_own_snapshot()) {
+        if transaction.state().views.has_own_snapshot() {
             Box::pin(transaction.lock_slots(&taken, mode, WaitPolicy::Wait)).await?;
         }
         Ok((rows, rest))

@@ -41,7 +41,7 @@ pub(super) enum Asking<'a> {
 impl Transaction {
     /// Await it at once.
     pub(super) fn request(&self, mut request: Request) -> Asking<'_> {
-        if self.state().attempt.puts_off(&mut request) {
+        if self.state().attempt.inheritance.puts_off(&mut request) {
             return Asking::Delayed(Box::pin(async { Ok(Reply::Unlocked) }));
         }
         match self.closed_to_deletion(&request) {
@@ -70,7 +70,7 @@ impl Transaction {
     }
 
     fn outruns_premises(&self, request: &Request) -> bool {
-        !self.state().attempt.premises.slots.is_empty() && !may_go_ahead(request)
+        self.state().attempt.premises.has_rows() && !may_go_ahead(request)
     }
 
     async fn prepare_and_submit(&self, request: Request) -> Result<Reply> {
@@ -141,7 +141,7 @@ impl Transaction {
                 interrupt.withdraw(EngineError::LockTimeout);
             }
         }
-        let reply = reply.map(|reply| self.note_turned_away(reply));
+        let reply = reply.map(|reply| self.state().awaited.note_reply(reply));
         if reply.as_ref().is_ok_and(draws::ends_streak) {
             self.give_back_spare_values();
         }

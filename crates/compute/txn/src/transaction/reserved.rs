@@ -3,7 +3,7 @@
 use tidepool_base::{Change, KeyRange, Row, TreeId};
 
 use super::locks::own_row;
-use super::{Increments, Result, Source, Transaction, View};
+use super::{Result, Source, Transaction, View};
 use crate::{EngineError, LockMode, RowKey, WaitPolicy};
 
 impl Transaction {
@@ -16,14 +16,12 @@ impl Transaction {
 
     /// Whether increments of the row are likely to meet. `is_declared` is as for [`Self::increment`].
     pub fn is_contended(&self, row: &RowKey, is_declared: bool) -> bool {
-        is_declared
-            || self.state().increments == Increments::Deferred
-            || self.0.engine.is_crowded(row)
+        self.state().escrow.defers(is_declared) || self.0.engine.is_crowded(row)
     }
 
     /// For an upsert whose increment was refused. It does not mind if the row that it waited for has been replaced.
     pub fn take_any_row_at(&self, row: &RowKey) {
-        self.state().awaited.retain(|it| it.row != *row);
+        self.state().awaited.forget(row);
     }
 }
 
@@ -31,7 +29,7 @@ impl View {
     /// For a statement with NOWAIT or SKIP LOCKED, which must not wait for those who share a row's increments either.
     /// With [`WaitPolicy::Skip`] it does not see such rows, so it must read that tree only in order to lock it.
     pub fn set_wait_policies(&self, policies: &[(TreeId, WaitPolicy)]) {
-        if !self.transaction().state().trees_with_deferred.is_empty() {
+        if self.transaction().state().escrow.has_deferred() {
             self.own_state().wait_policies.extend_from_slice(policies);
         }
     }
@@ -59,7 +57,7 @@ impl View {
         if self.has_snapshot() {
             return Ok(());
         }
-        let is_deferred = |tree| self.transaction().state().trees_with_deferred.contains(&tree);
+        let is_deferred = |tree| self.transaction().state().escrow.has_deferred_in(tree);
         for &tree in
             trees.iter().filter(|&&it| is_deferred(it) && self.transaction().has_touched(it))
         {

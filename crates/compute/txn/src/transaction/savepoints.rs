@@ -132,10 +132,9 @@ impl Transaction {
                 // Premises have been verified or dropped by now, and views end with their statements.
                 attempt: _,
                 views: _,
-                offered: _,
                 // These the connection sets.
                 isolation: _,
-                increments: _,
+                escrow: _,
                 allowance: _,
                 // What it has learnt stays known, and what it has held may still be.
                 snapshot: _,
@@ -146,12 +145,8 @@ impl Transaction {
                 awaited: _,
                 locking_paces: _,
                 table_locks: _,
-                has_reserved: _,
-                trees_with_deferred: _,
-                has_locked_strictly: _,
                 has_taken: _,
                 has_spilled: _,
-                courtesy: _,
                 carried_cost: _,
                 failure: _,
                 redefinition: _,

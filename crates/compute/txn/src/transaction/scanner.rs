@@ -171,7 +171,7 @@ impl Scanner {
                 covered = self.before(&range, &rest).expect("some was read");
                 rows = self.merge(rows.iter().filter(|(key, _)| covered.contains(key)), []);
             }
-            if transaction.state().has_reserved {
+            if transaction.state().escrow.has_reserved() {
                 self.view.lock_reserved(self.tree, &covered).await?;
             }
             // Any slot that a program's view sees has come back from an intent, which the owner has shown it.

@@ -2,9 +2,11 @@
 
 use std::any::Any;
 use std::cell::RefMut;
+use std::ops::{Index, IndexMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidepool_base::{KeyRange, Row, Timestamp, TreeId};
 
 use super::buffer::Step;
@@ -41,7 +43,7 @@ pub(super) struct ViewState {
 
 /// The positions of the views that others than their own statements may use just now.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Offered {
+struct Offered {
     /// See [`View::make_current`].
     current: Option<usize>,
     /// See [`View::lend`].
@@ -60,10 +62,6 @@ pub struct Loan {
 pub struct ViewAge(Step);
 
 impl ViewState {
-    pub fn has_own_snapshot(&self) -> bool {
-        self.snapshot.is_some()
-    }
-
     pub fn settle_at(&mut self, snapshot: Timestamp) -> Option<Arc<GuessHabit>> {
         (self.snapshot, self.is_wary) = (Some(snapshot), false);
         self.guess_habit.take()
@@ -72,16 +70,65 @@ impl ViewState {
     pub fn move_to(&mut self, step: Step, snapshot: Option<Timestamp>) {
         (self.step, self.snapshot) = (step, snapshot);
     }
+}
 
-    pub fn lies_within(&self, above: Step, through: Step) -> bool {
-        self.handles > 0 && above < self.step && self.step <= through
+/// Those of one transaction, by their positions.
+#[derive(Default)]
+pub(super) struct Views {
+    all: SmallVec<[ViewState; 2]>,
+    offered: Offered,
+}
+
+impl Views {
+    fn open(&mut self, step: Step, is_repeatable: bool) -> usize {
+        let view = ViewState { handles: 1, step, is_repeatable, ..ViewState::default() };
+        let free = self.all.iter().position(|view| view.handles == 0);
+        match free {
+            Some(position) => self.all[position] = view,
+            None => self.all.push(view),
+        }
+        free.unwrap_or(self.all.len() - 1)
+    }
+
+    pub fn has_own_snapshot(&self) -> bool {
+        self.all.iter().any(|view| view.snapshot.is_some())
+    }
+
+    pub fn any_within(&self, above: Step, through: Step) -> bool {
+        self.all.iter().any(|view| view.handles > 0 && above < view.step && view.step <= through)
+    }
+
+    pub fn is_any_wary(&self) -> bool {
+        self.all.iter().any(|view| view.is_wary)
+    }
+
+    pub fn settle_wary(&mut self, snapshot: Timestamp) {
+        self.all.iter_mut().filter(|it| it.is_wary).for_each(|it| drop(it.settle_at(snapshot)));
+    }
+
+    pub fn allow_waits(&mut self) {
+        self.all.iter_mut().for_each(|view| view.is_wary = false);
+    }
+}
+
+impl Index<usize> for Views {
+    type Output = ViewState;
+
+    fn index(&self, position: usize) -> &ViewState {
+        &self.all[position]
+    }
+}
+
+impl IndexMut<usize> for Views {
+    fn index_mut(&mut self, position: usize) -> &mut ViewState {
+        &mut self.all[position]
     }
 }
 
 impl Transaction {
     /// Begins a statement. It will not see writes that are made from now on.
     pub fn view(&self) -> View {
-        let lent = self.state().offered.lent;
+        let lent = self.state().views.offered.lent;
         match lent {
             Some(position) => self.view_at(position),
             None => self.new_view(self.isolation() != Isolation::ReadCommitted),
@@ -90,7 +137,7 @@ impl Transaction {
 
     /// The view of the statement whose expressions are being evaluated, or else [`Self::view`].
     pub fn current_view(&self) -> View {
-        let current = self.state().offered.current;
+        let current = self.state().views.offered.current;
         current.map_or_else(|| self.view(), |position| self.view_at(position))
     }
 
@@ -102,7 +149,7 @@ impl Transaction {
     /// Comes before anything that may wait, or read at a snapshot of its own. A STABLE function may
     /// not have read anything yet, and what it reads later must be from before that.
     pub async fn fix_lent_snapshot(&self) -> Result<()> {
-        let lent = self.state().offered.lent;
+        let lent = self.state().views.offered.lent;
         if let Some(view) = lent.map(|position| self.view_at(position)) {
             Box::pin(view.snapshot()).await?;
         }
@@ -111,7 +158,7 @@ impl Transaction {
 
     /// Lets statements have views of their own again, as those of a VOLATILE function do.
     pub fn suspend_loan(&self) -> Option<Loan> {
-        let previous = std::mem::take(&mut self.state().offered);
+        let previous = std::mem::take(&mut self.state().views.offered);
         (previous != Offered::default()).then(|| Loan {
             transaction: self.clone(),
             _view: None,
@@ -134,18 +181,8 @@ impl Transaction {
         let mut state = self.state();
         // The statement is more than an increment.
         state.attempt.is_commit_next = false;
-        let view = ViewState {
-            handles: 1,
-            step: state.buffer.now(),
-            is_repeatable,
-            ..ViewState::default()
-        };
-        let free = state.views.iter().position(|view| view.handles == 0);
-        match free {
-            Some(position) => state.views[position] = view,
-            None => state.views.push(view),
-        }
-        let position = free.unwrap_or(state.views.len() - 1);
+        let step = state.buffer.now();
+        let position = state.views.open(step, is_repeatable);
         View { transaction: self.clone(), position, is_borrowed: false }
     }
 
@@ -184,7 +221,7 @@ impl Transaction {
     /// transaction's, or that of a view which is lent.
     pub fn inherited_snapshot(&self) -> Option<(Timestamp, ViewAge)> {
         let state = self.state();
-        match state.offered.lent.map(|position| &state.views[position]) {
+        match state.views.offered.lent.map(|position| &state.views[position]) {
             Some(view) if !view.is_repeatable => Some((view.snapshot?, ViewAge(view.step))),
             _ => Some((state.snapshot?, ViewAge::default())),
         }
@@ -239,7 +276,7 @@ impl View {
     /// Makes this the view that [`Transaction::current_view`] gives. A statement does so whenever it
     /// runs, so that whatever it calls can find its view, wherever the call stands.
     pub fn make_current(&self) -> Loan {
-        let lent = self.transaction.state().offered.lent;
+        let lent = self.transaction.state().views.offered.lent;
         self.offer(Offered { current: Some(self.position), lent })
     }
 
@@ -250,7 +287,7 @@ impl View {
     }
 
     fn offer(&self, offered: Offered) -> Loan {
-        let previous = std::mem::replace(&mut self.transaction.state().offered, offered);
+        let previous = std::mem::replace(&mut self.transaction.state().views.offered, offered);
         Loan { transaction: self.transaction.clone(), _view: Some(self.clone()), previous }
     }
 
@@ -337,7 +374,7 @@ impl View {
             return self.transaction.usable_state().map(|_| own);
         }
         self.transaction.observe(Source::Rows).await?;
-        if self.transaction.state().has_reserved {
+        if self.transaction.state().escrow.has_reserved() {
             Box::pin(self.lock_reserved(row.tree, &KeyRange::only(row.key.clone()))).await?;
         }
         match self.known(row) {
@@ -370,7 +407,7 @@ impl View {
         }
         let (mut found, mut missing) = (Vec::with_capacity(rows.len()), Vec::new());
         for row in rows {
-            if self.transaction.state().has_reserved {
+            if self.transaction.state().escrow.has_reserved() {
                 Box::pin(self.lock_reserved(row.tree, &KeyRange::only(row.key.clone()))).await?;
             }
             self.note_read(row.tree, || KeyRange::only(row.key.clone()));
@@ -481,7 +518,7 @@ impl View {
         let has_awaited = self.transaction.has_awaited_in(row.tree);
         let doubt = if has_awaited { Box::pin(self.take_doubt_of(row)).await? } else { None };
         let Some(position) = self.transaction.acquire(row, mode, wait).await? else {
-            self.transaction.state().awaited.extend(doubt);
+            self.transaction.state().awaited.add(doubt);
             return Ok(None);
         };
         if let Some(awaited) = doubt {
@@ -611,7 +648,13 @@ impl Drop for View {
         // Two snapshots may be one timestamp, which the engine would let go of for both.
         let snapshot = view.snapshot.take().filter(|&own| {
             let others = [state.snapshot, state.attempt.guess.as_ref().map(|it| it.at)];
-            !state.views.iter().map(|view| view.snapshot).chain(others).any(|it| it == Some(own))
+            !state
+                .views
+                .all
+                .iter()
+                .map(|view| view.snapshot)
+                .chain(others)
+                .any(|it| it == Some(own))
         });
         if let Some(moment) = guess.or(snapshot).filter(|_| !state.ended) {
             self.transaction.0.engine.release_snapshot(self.transaction.id(), moment);
@@ -621,7 +664,7 @@ impl Drop for View {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        self.transaction.state().offered = self.previous;
+        self.transaction.state().views.offered = self.previous;
     }
 }
 

@@ -14,22 +14,20 @@
 
 use tidepool_base::{Shortcut, mark, planted};
 
-use super::attempt::Attempt;
 use super::buffer::Step;
-use super::view::ViewState;
 use super::{Isolation, Result, Source, State, Transaction};
 use crate::{EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, WaitPolicy};
 
 #[derive(Default)]
 pub(super) struct Waits {
     /// Since the rerun point.
-    pub has_waited: bool,
+    has_waited: bool,
     /// A second run might not learn all that this one has, even under the same locks.
-    pub is_unrepeatable: bool,
+    is_unrepeatable: bool,
     /// It has taken the time, or drawn a value. A second run would do that only after any later wait.
     is_dated: bool,
     /// Where its premises after a wait begin. A second run inherits the locks from before.
-    pub premises_from: Option<Step>,
+    premises_from: Option<Step>,
     /// [`crate::Cost::queued_locks`] after the last request for locks.
     queued_locks: u64,
     /// Of the request that is under way.
@@ -72,13 +70,45 @@ impl Waits {
         self.is_dated |= source == Source::Clock;
         self.is_unrepeatable |= matches!(source, Source::StatementTime | Source::Outside);
     }
-}
 
-impl Attempt {
-    pub(super) fn may_assume_after_wait(&self) -> bool {
+    pub fn note_unrepeatable(&mut self) {
+        self.is_unrepeatable = true;
+    }
+
+    /// Whether a premise may join those about rows that it has, if it `has_rows`.
+    pub fn allow_premise(&self, has_rows: bool) -> bool {
         // An insert that it has left behind was assumed before the wait.
-        let is_settled = self.premises.slots.is_empty() || self.waits.premises_from.is_some();
-        is_settled && !self.waits.is_unrepeatable
+        let is_settled = !has_rows || self.has_assumed();
+        !self.has_waited || is_settled && !self.is_unrepeatable
+    }
+
+    pub fn note_first_premise(&mut self, step: Step) {
+        if self.has_waited {
+            self.premises_from = Some(step);
+        }
+    }
+
+    /// Whether it has made a premise after a wait.
+    pub fn has_assumed(&self) -> bool {
+        self.premises_from.is_some()
+    }
+
+    pub fn end_attempt(&mut self) {
+        self.premises_from = None;
+    }
+
+    /// Says whether the request has waited, other than in a chain. `queued` is [`crate::Cost::queued_locks`].
+    fn note_reply(&mut self, reply: Option<&Reply>, queued: u64, is_in_chain: bool) -> bool {
+        self.is_unrepeatable |= matches!(reply, Some(Reply::Refused | Reply::TurnedAway(_)));
+        let follows = || matches!(reply, Some(Reply::Locked(rows)) if rows.iter().flatten().any(LockedRow::is_provisional));
+        let has_queued = std::mem::replace(&mut self.queued_locks, queued) < queued;
+        if !has_queued || is_in_chain || self.joins_crowd || follows() {
+            return false;
+        }
+        self.has_waited = true;
+        self.is_unrepeatable |=
+            !Shortcut::PremisesAfterWaits.is_on() || planted!(waiter_assumes_nothing);
+        true
     }
 }
 
@@ -86,10 +116,9 @@ impl State {
     /// Whether it may assume that a row exists, or admits an increment. Under a fixed snapshot the first depends on more
     /// than the row's newest version.
     pub(super) fn may_assume_rows(&self) -> bool {
-        let is_in_chain = self.attempt.premises.is_following || self.attempt.staging.is_staged();
         self.attempt.may_assume()
             && self.isolation == Isolation::ReadCommitted
-            && (is_in_chain || !self.views.iter().any(ViewState::has_own_snapshot))
+            && (self.attempt.is_in_chain() || !self.views.has_own_snapshot())
     }
 
     /// An increment that becomes a lock is judged here, once all the request's locks have come. This finds the first
@@ -110,7 +139,7 @@ impl State {
 impl Transaction {
     /// Whether a second run would go on from a wait of this one, and so must not seem to have begun after that.
     pub fn has_assumed_after_wait(&self) -> bool {
-        self.state().attempt.waits.premises_from.is_some() && self.is_unverified()
+        self.state().attempt.waits.has_assumed() && self.is_unverified()
     }
 
     /// Comes before a second run. If that is for a premise from after a wait, this gives up only the later locks.
@@ -118,20 +147,20 @@ impl Transaction {
         let has_assumed = self.has_assumed_after_wait();
         let step = {
             let State { attempt, buffer, failure, .. } = &mut *self.state();
-            let may_keep = has_assumed && !attempt.premises.keeps_locks;
+            let may_keep = has_assumed && !attempt.premises.keeps_locks();
             let Some(step) = attempt.waits.premises_from.take().filter(|_| may_keep) else {
                 return Ok(());
             };
             failure.take_if(|failure| failure.is_wrong_premise());
             let premises = std::mem::take(&mut attempt.premises);
-            premises.slots.iter().for_each(|&position| buffer.slot(position).premise = None);
+            premises.withdraw(buffer);
             step
         };
         // Provisional rows become real ones, and its followers go.
         self.request(Request::LeaveChains).await?;
         self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await?;
         mark!(second_run_keeps_awaited_locks);
-        self.state().attempt.premises.keeps_locks = true;
+        self.state().attempt.premises.set_keeps_locks(true);
         Ok(())
     }
 
@@ -161,21 +190,8 @@ impl Transaction {
     pub(super) fn after_possible_wait(&self, reply: Option<&Reply>) {
         let queued = self.0.engine.cost(self.0.id).queued_locks;
         let attempt = &mut self.state().attempt;
-        attempt.waits.is_unrepeatable |=
-            matches!(reply, Some(Reply::Refused | Reply::TurnedAway(_)));
-        if std::mem::replace(&mut attempt.waits.queued_locks, queued) < queued {
-            let follows = matches!(reply,
-                Some(Reply::Locked(rows)) if rows.iter().flatten().any(LockedRow::is_provisional));
-            let is_in_chain = follows
-                || attempt.waits.joins_crowd
-                || attempt.premises.is_following
-                || attempt.staging.is_staged();
-            if !is_in_chain {
-                attempt.waits.has_waited = true;
-                attempt.waits.is_unrepeatable |=
-                    !Shortcut::PremisesAfterWaits.is_on() || planted!(waiter_assumes_nothing);
-                attempt.draws.leave_habit();
-            }
+        if attempt.waits.note_reply(reply, queued, attempt.is_in_chain()) {
+            attempt.draws.leave_habit();
         }
     }
 }

@@ -25,7 +25,7 @@ impl View {
 
     /// For a statement that will find no row after its next lock. Inserts that it has assumed would wait before that.
     pub fn allow_waits(&self) {
-        let has_premises = !self.transaction().state().attempt.premises.slots.is_empty();
+        let has_premises = self.transaction().state().attempt.premises.has_rows();
         self.own_state().is_wary &= has_premises;
     }
 
@@ -42,8 +42,7 @@ impl View {
 
 impl State {
     pub(super) fn is_wary(&self) -> bool {
-        self.views.iter().any(|view| view.is_wary)
-            && !(self.attempt.staging.is_staged() || self.attempt.premises.is_following)
+        self.views.is_any_wary() && !self.attempt.is_in_chain()
     }
 }
 
@@ -61,8 +60,7 @@ impl Transaction {
 
     pub(super) async fn settle_wary_views(&self) -> Result<()> {
         let snapshot = Box::pin(self.take_snapshot()).await?;
-        let views = &mut self.state().views;
-        views.iter_mut().filter(|it| it.is_wary).for_each(|it| drop(it.settle_at(snapshot)));
+        self.state().views.settle_wary(snapshot);
         Ok(())
     }
 
@@ -70,7 +68,7 @@ impl Transaction {
     /// once: one that came after the wait would take a later snapshot.
     pub(super) async fn acquire_warily(&self, needs: Vec<KeyLock>) -> Result<Reply> {
         if self.joins_crowd(&needs) {
-            self.state().views.iter_mut().for_each(|view| view.is_wary = false);
+            self.state().views.allow_waits();
             return self.request(Request::Acquire(needs)).await;
         }
         match self.request(Request::TryAcquire(needs)).await {

@@ -253,7 +253,7 @@ async fn write_in_order(ddl: &Ddl<'_>, tree: TreeId, sorter: Sorter) -> Result<O
     let (mut sorted, mut commits) = (sorter.finish().await?, Commits::default());
     let (mut batch, mut last_key) = (RowBatch::default(), None::<Key>);
     let refused = || SqlError::internal("a key of a new tree was taken");
-    let mut is_gentle = ddl.transaction.is_among_short_transactions();
+    let mut is_gentle = ddl.transaction.courtesy().is_among_short_transactions();
     while let Some((key, row)) = sorted.first() {
         if last_key.replace(key.into()).is_some_and(|last| *last == *key) {
             return Ok(Some(Report::Duplicate { tree, key: key.into(), row: row.to_vec() }));
@@ -270,8 +270,8 @@ async fn write_in_order(ddl: &Ddl<'_>, tree: TreeId, sorter: Sorter) -> Result<O
             let most =
                 if sorted.first().is_some() && !is_gentle { Commits::FOR_A_WORKER } else { 0 };
             commits.wait_until_at_most(most).await?.map_or(Ok(()), |_| Err(refused()))?;
-            ddl.transaction.rest_after_loading(bytes).await;
-            is_gentle = ddl.transaction.is_among_short_transactions();
+            ddl.transaction.courtesy().rest_after_loading(bytes).await;
+            is_gentle = ddl.transaction.courtesy().is_among_short_transactions();
         }
     }
     Ok(None)

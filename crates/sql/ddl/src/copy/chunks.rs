@@ -194,11 +194,11 @@ pub async fn store_chunks(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
             let (rows, bytes, mut writes) = writes_of(ddl, &mut brief, &records, keys).await?;
             ddl.transaction.interrupt().check()?;
             writes.push(receipt(receipts, first_line, rows));
-            let gentle_records = (ddl.transaction.is_among_short_transactions())
+            let gentle_records = (ddl.transaction.courtesy().is_among_short_transactions())
                 .then(|| (GENTLE_COMMIT_BYTES * records.len()).div_ceil(bytes.max(1)));
             let stored = Stored { first_line, rows, gentle_records };
             next = Some((stored, Errand::begin(ddl.transaction.engine())?.commit(writes)));
-            ddl.transaction.rest_after_loading(bytes).await;
+            ddl.transaction.courtesy().rest_after_loading(bytes).await;
         }
         if let Some((stored, all_absent)) = std::mem::replace(&mut in_flight, next) {
             if !all_absent.await? {

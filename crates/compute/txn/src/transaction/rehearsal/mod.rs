@@ -29,7 +29,7 @@ use tidepool_base::{Row, Shortcut, Timestamp, TreeId, is_intent};
 
 use super::attempt::Attempt;
 use super::buffer::Slot;
-use super::locks::{Sequel, Wanted};
+use super::settling::{Sequel, Wanted};
 use super::{Result, State, Transaction};
 use crate::{
     EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy,

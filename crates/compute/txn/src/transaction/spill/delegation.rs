@@ -6,6 +6,7 @@
 //! intents have landed. The leader itself writes nothing while a piece is open. A delegate fails if it meets the write of a
 //! later piece, so what counts is what one writer would have made of the pieces in turn.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -63,17 +64,22 @@ pub struct Delegation {
 }
 
 /// The delegate's side.
-pub(super) struct Delegate {
+pub struct Assignment {
+    transaction: Transaction,
     leader: TransactionId,
     snapshot: Timestamp,
+    /// How many of its table locks its leader knows of.
+    told_table_locks: Cell<usize>,
+}
+
+/// What a delegate's spills must heed.
+pub(super) struct Delegate {
     steps: Range<Step>,
     /// The keys that it has locked for each piece that may still be undone.
     locked: VecDeque<(PieceId, Vec<RowKey>)>,
     has_met_later_piece: bool,
     /// If it takes the keys that it inserts for free: since when no one may have written them.
     pub assumes_free_since: Option<Timestamp>,
-    /// How many of its table locks its leader knows of.
-    told_table_locks: usize,
 }
 
 /// What delegates may do to a tree that they read or write.
@@ -179,25 +185,8 @@ impl Transaction {
             && !buffer.slots().iter().any(is_in_the_way)
     }
 
-    /// Interrupts the work if it waits this long for one row.
-    pub async fn with_lock_patience<T>(
-        &self,
-        patience: Duration,
-        work: impl Future<Output = T>,
-    ) -> T {
-        let mut work = std::pin::pin!(work);
-        loop {
-            if let Ok(done) = tokio::time::timeout(patience / 4, &mut work).await {
-                self.interrupt().withdraw(EngineError::LockTimeout);
-                return done;
-            } else if self.0.engine.lock_wait(self.id()) >= Some(patience) {
-                self.interrupt().raise(EngineError::LockTimeout);
-            }
-        }
-    }
-
     /// Makes a transaction that has locked and written nothing a delegate, and returns the view of its leader's statement.
-    pub async fn take_mandate(&self, mandate: Mandate) -> Result<View> {
+    pub async fn take_mandate(&self, mandate: Mandate) -> Result<(Assignment, View)> {
         let Mandate { writer, leader, snapshot, is_repeatable, step, undone, trees, .. } = mandate;
         self.observe(Source::Anything).await?;
         if self.request_raw(Request::Represent { leader, writer }).await? == Reply::Refused {
@@ -211,15 +200,11 @@ impl Transaction {
             state.allowance = Allowance::of(mandate.memory_bytes);
             state.table_locks.borrow(mandate.table_locks);
             state.buffer.skip_to(step);
-            let told_table_locks = state.table_locks.held().count();
             let delegate = Delegate {
-                leader,
                 steps: step..step,
                 locked: VecDeque::new(),
                 has_met_later_piece: false,
-                snapshot,
                 assumes_free_since: None,
-                told_table_locks,
             };
             let spill =
                 Spill { undone, trees, delegate: Some(delegate), ..Spill::new(writer, self) };
@@ -227,10 +212,30 @@ impl Transaction {
         }
         let view = self.view();
         view.own_state().move_to(step, Some(snapshot).filter(|_| !is_repeatable));
-        Ok(view)
+        let told_table_locks = Cell::new(self.state().table_locks.held().count());
+        Ok((Assignment { transaction: self.clone(), leader, snapshot, told_table_locks }, view))
+    }
+}
+
+impl Assignment {
+    /// Interrupts the work if it waits this long for one row.
+    pub async fn with_lock_patience<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if let Ok(done) = tokio::time::timeout(patience / 4, &mut work).await {
+                self.transaction.interrupt().withdraw(EngineError::LockTimeout);
+                return done;
+            } else if self.transaction.0.engine.lock_wait(self.transaction.id()) >= Some(patience) {
+                self.transaction.interrupt().raise(EngineError::LockTimeout);
+            }
+        }
     }
 
-    /// For a delegate. Those before `first_open` will not be withdrawn.
+    /// Those before `first_open` will not be withdrawn.
     ///
     /// A piece that `assumes_free_keys` locks none that it inserts. Its batches claim them, a gap at a time, and fail if one is taken.
     pub fn begin_piece(
@@ -239,12 +244,12 @@ impl Transaction {
         first_open: PieceId,
         assumes_free_keys: bool,
     ) -> Result<()> {
-        let State { buffer, spill, .. } = &mut *self.usable_state()?;
+        let State { buffer, spill, .. } = &mut *self.transaction.usable_state()?;
         let Spill { delegate, notes, .. } = &mut **spill.as_mut().expect("it is a delegate");
         let delegate = delegate.as_mut().expect("it is a delegate");
         buffer.skip_to(piece.0);
         notes.skip_to(piece.0);
-        delegate.assumes_free_since = assumes_free_keys.then_some(delegate.snapshot);
+        delegate.assumes_free_since = assumes_free_keys.then_some(self.snapshot);
         delegate.steps = piece.0..piece.0 + STEPS_PER_PIECE;
         delegate.locked.retain(|(earlier, _)| *earlier >= first_open);
         delegate.locked.push_back((piece, Vec::new()));
@@ -253,8 +258,8 @@ impl Transaction {
 
     /// Sends off the rest of the piece. The next may begin while that lands.
     pub fn end_piece(&self) -> Result<Landing> {
-        self.send_batches()?;
-        let State { buffer, spill, table_locks, .. } = &mut *self.usable_state()?;
+        self.transaction.send_batches()?;
+        let State { buffer, spill, table_locks, .. } = &mut *self.transaction.usable_state()?;
         // What is no intent would end with the delegate, such as the lock of a row that it has passed over.
         if buffer.slots().iter().any(|slot| slot.mode.is_some() || slot.newest().is_some()) {
             return Err(EngineError::TooLarge);
@@ -262,40 +267,40 @@ impl Transaction {
         let Spill { delegate, trees, written_bytes, batches, .. } =
             &mut **spill.as_mut().expect("it is a delegate");
         let delegate = delegate.as_mut().expect("it is a delegate");
-        let table_locks = Vec::from_iter(table_locks.held().skip(delegate.told_table_locks));
-        delegate.told_table_locks += table_locks.len();
+        let table_locks = Vec::from_iter(table_locks.held().skip(self.told_table_locks.get()));
+        self.told_table_locks.update(|told| told + table_locks.len());
         let (piece, written_bytes) = (PieceId(delegate.steps.start), std::mem::take(written_bytes));
         let receipt = Receipt { piece, trees: trees.clone(), written_bytes, table_locks };
         Ok(Landing { receipt, batches: batches.made })
     }
 
     pub async fn await_landing(&self, Landing { receipt, batches }: Landing) -> Result<Receipt> {
-        let made = self.usable_state()?.spill.as_ref().expect("it is a delegate").batches.made;
+        let made =
+            self.transaction.usable_state()?.spill.as_ref().expect("it is a delegate").batches.made;
         if !planted!(piece_is_reported_early) {
-            self.wait_for_batches(made - batches).await?;
+            self.transaction.wait_for_batches(made - batches).await?;
         }
         Ok(receipt)
     }
 
-    /// For a delegate whose leader has undone all pieces from `first` on. Frees their rows, and ends.
+    /// For when its leader has undone all pieces from `first` on. Frees their rows, and ends.
     pub async fn withdraw_pieces(&self, first: PieceId) -> Result<()> {
         // A batch that has failed has ended this transaction, but not the intents of those before it.
-        _ = self.land_batches().await;
+        _ = self.transaction.land_batches().await;
         let (represent, withdraw) = {
-            let state = &mut *self.state();
+            let state = &mut *self.transaction.state();
             let Spill { writer, delegate, .. } =
                 &mut **state.spill.as_mut().expect("it is a delegate");
-            let Delegate { leader, locked, steps, .. } =
-                delegate.as_mut().expect("it is a delegate");
+            let Delegate { locked, steps, .. } = delegate.as_mut().expect("it is a delegate");
             let rows =
                 locked.drain(..).filter(|(piece, _)| *piece >= first).flat_map(|it| it.1).collect();
             (
-                Request::Represent { leader: *leader, writer: *writer },
+                Request::Represent { leader: self.leader, writer: *writer },
                 Request::Withdraw { rows, steps: first.0..steps.end },
             )
         };
-        self.let_go().await;
-        let helper = self.begin_helper()?;
+        self.transaction.let_go().await;
+        let helper = self.transaction.begin_helper()?;
         helper.request_raw(represent).await?;
         helper.request_raw(withdraw).await.map(drop)
     }

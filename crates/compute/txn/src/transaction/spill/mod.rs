@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Waker};
 
 use batch::Batches;
 use delegation::Delegate;
-pub use delegation::{Delegation, Landing, Mandate, PieceId, Receipt, TreeUse};
+pub use delegation::{Assignment, Delegation, Landing, Mandate, PieceId, Receipt, TreeUse};
 use notes::Notes;
 pub(super) use notes::scan;
 pub use notes::{clean_up_after_writers, note_key, noted_tree, noted_writer};

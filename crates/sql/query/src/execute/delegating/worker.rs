@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::Key;
-use tidepool_txn::{Landing, Mandate, Receipt};
+use tidepool_txn::{Assignment, Landing, Mandate, Receipt};
 use tidepool_types::{Result, SqlError, Value};
 
 use super::super::modify::Writing;
@@ -39,8 +39,9 @@ pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
         decode_brief(brief)?;
     host.catalog_session().follow_as_told(followed);
     let only_inserts = matches!(&program.root.kind, Kind::Modify(it) if matches!(it.action, Action::Insert { conflict: None, .. }));
-    let (transaction, mut run) = (host.transaction().clone(), Run::new(&program, host));
-    run.begin(transaction.take_mandate(mandate).await?, host);
+    let mut run = Run::new(&program, host);
+    let (assignment, view) = host.transaction().take_mandate(mandate).await?;
+    run.begin(view, host);
     (run.parameters, run.agenda) = (parameters, Some(Agenda::for_leader()));
     let (mut write, mut has_failed, mut unreported) =
         (Writing::of_pieces(&program.root), false, None);
@@ -49,21 +50,23 @@ pub async fn write_pieces(host: &mut dyn Host, team: &Team, brief: &[u8]) -> Res
         let mut written = None;
         if let Some(packet) = packet {
             if packet.stream == WITHDRAWAL {
-                return Ok(transaction.withdraw_pieces(decode(&packet.bytes)?).await?);
+                return Ok(assignment.withdraw_pieces(decode(&packet.bytes)?).await?);
             }
             let (id, first_open, keys, is_hopeful, piece) = decode(&packet.bytes)?;
             host.catalog_session().use_row_keys(keys);
-            let work = transaction
-                .with_lock_patience(LOCK_PATIENCE, write_piece(&mut write, piece, &mut run, host));
+            let work = assignment.with_lock_patience(
+                LOCK_PATIENCE,
+                write_piece(&assignment, &mut write, piece, &mut run, host),
+            );
             let goes_on = !has_failed
-                && transaction.begin_piece(id, first_open, only_inserts && is_hopeful).is_ok();
+                && assignment.begin_piece(id, first_open, only_inserts && is_hopeful).is_ok();
             let ended = if goes_on { leave_failure_to_leader(work.await)? } else { None };
             (has_failed, written) = (ended.is_none(), Some((id, ended)));
         }
         if let Some((id, ended)) = std::mem::replace(&mut unreported, written) {
             let mut outcome: Outcome = None;
             if let Some((landing, done)) = ended {
-                outcome = transaction.await_landing(landing).await.ok().zip(Some(done));
+                outcome = assignment.await_landing(landing).await.ok().zip(Some(done));
             }
             let report = encode(&(id, &outcome))?;
             let is_good = outcome.is_some() && report.len() <= LARGEST_SENT_BYTES;
@@ -85,6 +88,7 @@ fn leave_failure_to_leader<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 async fn write_piece<'p>(
+    assignment: &Assignment,
     write: &mut Cursor<'p>,
     piece: Piece,
     run: &mut Run<'p>,
@@ -107,5 +111,5 @@ async fn write_piece<'p>(
     let checks = run.agenda.as_ref().map(Agenda::take_checks).transpose()?.unwrap_or_default();
     let checks = checks.iter().map(|it| Ok(Key::from(&encode(it)?[..]))).collect::<Result<_>>()?;
     host.transaction().interrupt().check()?;
-    Ok((host.transaction().end_piece()?, Done { returned, checks }))
+    Ok((assignment.end_piece()?, Done { returned, checks }))
 }

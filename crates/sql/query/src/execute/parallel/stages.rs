@@ -90,7 +90,7 @@ async fn run_stage<'p>(
         while team.is_congested() {
             station.wait().await?;
         }
-        host.transaction().give_way().await;
+        host.transaction().courtesy().give_way().await;
     }
     outbox.finish(&team).map(|()| outbox.is_void)
 }

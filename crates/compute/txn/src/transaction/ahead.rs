@@ -1,0 +1,117 @@
+//! Taking many locks before their statement comes to the rows, and no more than fit into memory.
+
+use std::collections::BTreeMap;
+
+use tidepool_base::TreeId;
+
+use super::locks::Grant;
+use super::{Result, Transaction};
+use crate::{LockMode, Request, RowKey, WaitPolicy};
+
+const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
+/// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
+const FIRST_LOCKS_AHEAD: usize = 32;
+const GROWTH_OF_LOCKS_AHEAD: usize = 8;
+
+/// How many of each tree's rows one request may lock ahead.
+#[derive(Default)]
+pub(super) struct LockingPaces(BTreeMap<TreeId, usize>);
+
+impl LockingPaces {
+    pub fn of(&self, tree: TreeId) -> usize {
+        self.0.get(&tree).copied().unwrap_or(FIRST_LOCKS_AHEAD)
+    }
+
+    fn note_too_wide(&mut self, tree: TreeId, rows: usize) {
+        self.0.insert(tree, rows.div_ceil(GROWTH_OF_LOCKS_AHEAD));
+    }
+
+    fn note_granted(&mut self, tree: TreeId, rows: usize, bytes: usize) {
+        let (pace, fit) =
+            (self.of(tree), MAX_BYTES_LOCKED_AHEAD.saturating_mul(rows) / bytes.max(1));
+        let next = pace.max(GROWTH_OF_LOCKS_AHEAD * rows).min(fit.max(1));
+        if next != pace {
+            self.0.insert(tree, next);
+        }
+    }
+}
+
+impl Transaction {
+    /// Locks many keys in few round trips, so that locking or inserting each costs no request. If the
+    /// rows are wide it keeps only the first locks, so the caller must still lock each that it needs.
+    pub async fn lock_ahead(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        self.lock_while_narrow(rows, mode, WaitPolicy::Wait).await
+    }
+
+    /// The same for those of the keys that no one else has locked.
+    pub async fn lock_free(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        self.lock_while_narrow(rows, mode, WaitPolicy::Skip).await
+    }
+
+    /// The same for keys to be inserted, except that it may give up if one is taken.
+    pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
+        // A rehearsal's keys may come of stale rows, and so be taken, and be others than its performance's.
+        if self.state().attempt.staging.is_staged() {
+            return Ok(());
+        } else if self.state().assumes_free_since().is_some() {
+            return if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) };
+        }
+        self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
+    }
+
+    /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
+    /// much as it may keep.
+    async fn lock_while_narrow(
+        &self,
+        mut rows: &[RowKey],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<()> {
+        if !self.prepare_to_lock(rows, mode).await? {
+            return Ok(());
+        }
+        let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
+        while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
+            let (pace, seen) = (self.state().locking_paces.of(tree), fresh.len());
+            let (run, rest) = rows.split_at(pace.min(rows.len()));
+            let positions = self.slots_to_lock(run, mode)?;
+            let was_free = |&position: &usize| self.state().buffer.slots()[position].is_blank();
+            fresh.extend(positions.iter().copied().filter(was_free));
+            match self.lock_at_once(&positions, mode, wait).await? {
+                Grant::TooWide => {
+                    fresh.truncate(seen);
+                    self.state().locking_paces.note_too_wide(tree, run.len());
+                    continue;
+                }
+                Grant::NotAll if wait != WaitPolicy::Skip => break,
+                Grant::All | Grant::NotAll => rows = rest,
+            }
+            let state = &mut *self.state();
+            let bytes_of = |&position: &usize| state.buffer.slots()[position].held_bytes();
+            let run_bytes: usize = fresh[seen..].iter().map(bytes_of).sum();
+            bytes += run_bytes;
+            state.locking_paces.note_granted(tree, run.len(), run_bytes);
+        }
+        self.keep_first_locks(&fresh).await.map(drop)
+    }
+
+    /// Only a lock tells how wide its row is. Of those that were taken ahead, this gives back the
+    /// last ones if the rows are more than one commit should write. Returns whether it kept all.
+    pub(super) async fn keep_first_locks(&self, positions: &[usize]) -> Result<bool> {
+        let (mut bytes, mut surplus) = (0, Vec::new());
+        for &position in positions {
+            let buffer = &mut self.state().buffer;
+            let slot = buffer.slot(position);
+            if bytes < MAX_BYTES_LOCKED_AHEAD {
+                bytes += slot.held_bytes();
+            } else if slot.mode.is_some() {
+                surplus.push(slot.row.clone());
+                buffer.forget_unused(position);
+            }
+        }
+        match surplus.is_empty() {
+            true => Ok(true),
+            false => self.request(Request::Unlock(surplus)).await.map(|_| false),
+        }
+    }
+}
