@@ -60,6 +60,16 @@ groups:
         labels: {severity: page}
         annotations: {summary: The last minutes could not be restored.}
 
+      - alert: TidepoolSpoolFilling
+        expr: max(tidepool_spool_budget_percent) > 50
+        labels: {severity: page}
+        annotations: {summary: Commits that wait for a backup have used half of their budget.}
+
+      - alert: TidepoolArchiveGap
+        expr: max(tidepool_archive_gaps) > 0
+        labels: {severity: page}
+        annotations: {summary: "An archive has a gap, and nothing newer can be restored from it."}
+
       - alert: TidepoolStandbyBehind
         expr: time() - max(tidepool_standby_timestamp_seconds > 0) > 60
         for: 5m

@@ -1,5 +1,6 @@
 //! The one stream of commits that backups, standbys and the change feed all rest on: every log, merged in commit order.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -61,6 +62,23 @@ impl Logs {
         Ok(Logs { after, through, entries, extents, bookmarks })
     }
 
+    /// From what [`Self::into_records`] gave.
+    pub(crate) fn of(records: Bytes, after: Timestamp, through: Timestamp) -> Logs {
+        Logs { after, through, entries: vec![records], extents: LogExtents::new(), bookmarks: None }
+    }
+
+    /// All as one entry, which may have some from outside its span, and whether they are only the spool's ticks.
+    pub(crate) fn into_records(self) -> (Vec<u8>, bool) {
+        let (mut records, has_only_ticks) = (Vec::new(), Cell::new(true));
+        for entry in self.entries {
+            records.extend_from_slice(&LoggedWrites::leave_out(entry, |row| {
+                has_only_ticks.update(|it| it && (is_copy(row) || FeedKey::Tick.has(row)));
+                is_copy(row)
+            }));
+        }
+        (records, has_only_ticks.get())
+    }
+
     /// See [`Bookmarks::are_continued_by`].
     pub fn continue_from(&self, bookmarks: &Bookmarks, view: &View) -> bool {
         bookmarks.are_continued_by(&self.extents, view)
@@ -75,7 +93,7 @@ impl Logs {
         self.entries.iter().map(Bytes::len).sum()
     }
 
-    /// All writes in order, but for those in which the change feed stores this very stream.
+    /// All writes in order, but for those in which the change feed and the spool store this very stream.
     pub fn merge(self) -> Result<Vec<LoggedChange>, ServerError> {
         let mut commits: Vec<(Timestamp, std::ops::Range<usize>)> = Vec::new();
         let mut writes = Vec::with_capacity(self.size_bytes() / 48);
@@ -90,9 +108,8 @@ impl Logs {
                 writes.push(Some((timestamp, row, change)));
             }
         }
-        commits.retain(|(_, own)| {
-            !writes[own.start].as_ref().is_some_and(|first| FeedKey::State.has(&first.1))
-        });
+        commits
+            .retain(|(_, own)| !writes[own.start].as_ref().is_some_and(|first| is_copy(&first.1)));
         commits.sort_by_key(|commit| commit.0);
         let mut merged = Vec::with_capacity(writes.len());
         merged.extend(
@@ -102,11 +119,16 @@ impl Logs {
     }
 }
 
+/// Whether a commit that begins with this row only stores other commits.
+fn is_copy(first: &tidepool_txn::RowKey) -> bool {
+    FeedKey::State.has(first) || FeedKey::Spool.has(first)
+}
+
 /// Drops the feed's own commits as they arrive, since they may be a hundred times as large as the increments that they stand for.
 fn thinned(entry: Bytes) -> Bytes {
     match entry.len() < LEAST_THINNED_BYTES {
         true => entry,
-        false => LoggedWrites::leave_out(entry, |row| FeedKey::State.has(row)),
+        false => LoggedWrites::leave_out(entry, is_copy),
     }
 }
 

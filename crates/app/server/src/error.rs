@@ -31,6 +31,8 @@ pub enum ServerError {
          run the command again, to go on from what it has"
     )]
     WentBack,
+    #[error("the stores are full")]
+    NoRoom,
     #[error("--stores lists {0} twice")]
     DuplicateStore(String),
     #[error("the store at {0} was given a different --stores")]

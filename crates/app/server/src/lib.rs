@@ -24,6 +24,7 @@ mod process;
 mod progress;
 mod roster;
 mod routes;
+mod spool;
 mod status;
 mod store;
 mod store_links;
@@ -47,6 +48,7 @@ pub use options::{
 };
 pub use process::{StopSignals, reserve_descriptors};
 pub use progress::progress_bar;
+pub use spool::{Amendment, Cursor, Sighting, Spool, Terms, Tick, take_sightings};
 pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,
 };

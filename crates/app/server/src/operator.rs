@@ -22,7 +22,10 @@ use tokio::time::{Instant, sleep};
 use crate::admin::{self, ForNode, ForStore, ask_store};
 use crate::roster::Roster;
 use crate::status::ask_nodes;
-use crate::{ClusterOptions, Fingerprint, Milestone, ServerError, StoreStatus, cluster_status};
+use crate::{
+    Amendment, ClusterOptions, Fingerprint, Milestone, ServerError, Spool, StoreStatus,
+    cluster_status,
+};
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 const NEWS_PATIENCE: Duration = Duration::from_millis(500);
@@ -73,6 +76,12 @@ pub(crate) enum Task {
     CheckTable { database: ObjectId, table: ObjectId },
     /// `bool`: whether the node is waiting for more, in order to stop.
     Shipped(Shipped),
+    /// [`Spool`]
+    Spool,
+    /// `Option<(bool, Spool)>`, which is `None` if the stores have no room for the changes.
+    AmendSpool(Amendment, Vec<(RowKey, Change)>),
+    /// `()`
+    Tick,
 }
 
 /// What `backup --follow` keeps telling every node.
@@ -321,6 +330,30 @@ impl Operator {
         let telling =
             members.iter().map(|it| self.ask::<bool>(it, Task::Shipped(shipped), NEWS_PATIENCE));
         Ok(futures_util::future::join_all(telling).await.into_iter().flatten().any(|waits| waits))
+    }
+
+    /// Has the time of day noted in the logs.
+    pub(crate) async fn tick(&self) -> Result<(), ServerError> {
+        self.ask_any(Task::Tick).await
+    }
+
+    pub async fn spool(&self) -> Result<Spool, ServerError> {
+        self.ask_any(Task::Spool).await
+    }
+
+    /// Says whether it was accepted, and what the spool is then. After an error it may have been.
+    pub async fn amend_spool(&self, amendment: Amendment) -> Result<(bool, Spool), ServerError> {
+        self.fill_spool(amendment, Vec::new()).await
+    }
+
+    pub(crate) async fn fill_spool(
+        &self,
+        amendment: Amendment,
+        changes: Vec<(RowKey, Change)>,
+    ) -> Result<(bool, Spool), ServerError> {
+        let answer: Option<_> =
+            self.ask_next(Task::AmendSpool(amendment, changes), READ_PATIENCE).await?;
+        answer.ok_or(ServerError::NoRoom)
     }
 
     pub async fn log_holders(&self, member: &Member) -> Result<Vec<u64>, ServerError> {

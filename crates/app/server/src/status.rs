@@ -24,9 +24,14 @@ use crate::{ClusterOptions, Histogram, ServerError, advice};
 pub(crate) const OLDEST_PREPARED: &str = "oldest_prepared_transaction_seconds";
 /// A transaction manager that is at work decides within moments.
 const OVERDUE_PREPARED_SECONDS: u64 = 60;
+pub(crate) const SPOOL_BYTES: &str = "spool_bytes";
+pub(crate) const SPOOL_PERCENT: &str = "spool_budget_percent";
+pub(crate) const SPOOL_STANDSTILL: &str = "archive_standstill_seconds";
+pub(crate) const ARCHIVE_GAPS: &str = "archive_gaps";
 pub(crate) const STOPPED_WAYS_BACK: &str = "stopped_ways_back";
 pub(crate) const WAY_BACK_LAG: &str = "way_back_lag_seconds";
 /// By default, PostgreSQL says at least every ten seconds how far it has come.
+const OVERDUE_ARCHIVE_SECONDS: u64 = 15;
 const OVERDUE_WAY_BACK_SECONDS: u64 = 15;
 
 #[derive(Clone, Debug, Serialize)]
@@ -295,6 +300,18 @@ fn about_prepared_transactions(nodes: &[Reached<NodeStatus>]) -> Option<String> 
     ))
 }
 
+fn about_archives(nodes: &[Reached<NodeStatus>]) -> Option<String> {
+    if highest(nodes, ARCHIVE_GAPS)? > 0 {
+        return Some(
+            "an archive has a gap, so nothing newer can be restored from it; start its backup, which reads all rows again".to_owned(),
+        );
+    }
+    let (mib, percent) = (highest(nodes, SPOOL_BYTES)? >> 20, highest(nodes, SPOOL_PERCENT)?);
+    (highest(nodes, SPOOL_STANDSTILL)? >= OVERDUE_ARCHIVE_SECONDS || percent >= 10).then(|| {
+        format!("{mib} MiB of commits wait for a backup, {percent}% of their budget; see that it runs, and its log")
+    })
+}
+
 fn about_ways_back(nodes: &[Reached<NodeStatus>]) -> Option<String> {
     if highest(nodes, STOPPED_WAYS_BACK)? > 0 {
         return Some(
@@ -391,6 +408,7 @@ impl Health {
                 .chain(no_node)
                 .chain(numbers)
                 .chain(about_prepared_transactions(nodes))
+                .chain(about_archives(nodes))
                 .chain(about_ways_back(nodes))
                 .chain(advice)
                 .collect(),

@@ -29,6 +29,13 @@ pub struct Backup {
 impl Backup {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (cluster, stop) = (self.cluster.find()?, Rc::new(Cell::new(false)));
+        if self.options.retire {
+            match block_on(tidepool_backup::retire(cluster, &self.options))? {
+                true => println!("The cluster keeps nothing more for that place."),
+                false => println!("The cluster was keeping nothing for that place."),
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
         let announce = |name: &str, time| println!("Backup {name} is complete, as of {time:.3}.");
         until_stopped(&stop, tidepool_backup::backup(cluster, &self.options, &stop, &announce))
     }

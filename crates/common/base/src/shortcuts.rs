@@ -101,6 +101,9 @@ shortcuts! {
     SteadyBatches = steady_batches, OFF, Live;
     /// The empty leaves of a busy tail stay for as long as rows move towards them.
     PatientTails = patient_tails, OFF, Live;
+    /// `tidepool backup` has the cluster keep its commits, so that it needs no new reading after an absence or a full stop.
+    /// It is off until someone other than its author has tried to break it. See `journal/the-spool.md`.
+    Spool = spool, OFF, AtStart;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

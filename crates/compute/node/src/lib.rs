@@ -44,4 +44,4 @@ pub use crate::transport::section::Kind;
 pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};
 pub use wal::archive::{HoldReport, Holds, LogExcerpt, Witness};
-pub use wal::retention::FeedInquiry;
+pub use wal::retention::{FeedInquiry, Pressure};

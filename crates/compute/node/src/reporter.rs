@@ -9,12 +9,14 @@ use crate::transport::merge::Part;
 use crate::transport::message::{Report, Round};
 use crate::wal::TrimMarks;
 use crate::wal::archive::Holds;
-use crate::wal::retention::{Retention, scribe};
+use crate::wal::retention::{Pressure, Retention, scribe};
 
 #[derive(Default)]
 pub struct Reporter {
     pub holds: Holds,
     pub retention: Retention,
+    pub spooling: Retention,
+    pub pressure: Pressure,
     /// The lock waits that it reported last.
     waits: Vec<Wait>,
 }
@@ -55,11 +57,23 @@ impl Reporter {
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
         let [held_after, stored_after] =
             self.holds.limits(shard.now, shard.standing.lease_until, round, saved_through);
-        let needed_after =
-            match shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me) {
-                true => self.retention.limit(shard.table_locks.schema_version, round),
-                false => Timestamp::MAX,
-            };
+        let is_scribe = shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me);
+        let [needed_after, spooled_through] = [&mut self.retention, &mut self.spooling].map(|it| {
+            if is_scribe {
+                it.limit(shard.table_locks.schema_version, round)
+            } else {
+                Timestamp::MAX
+            }
+        });
+        self.pressure = Pressure::of(spooled_through, saved_through, round);
+        let held_after = match self.pressure {
+            Pressure::None => held_after.min(spooled_through),
+            Pressure::Shelving | Pressure::Overflowing => held_after,
+        };
+        let stored_after = match planted!(spool_lets_shelved_entries_go) {
+            true => stored_after,
+            false => stored_after.min(spooled_through),
+        };
         let prunable = installed_through.min(if planted!(feed_holds_no_versions) {
             Timestamp::MAX
         } else {

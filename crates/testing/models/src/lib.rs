@@ -15,6 +15,7 @@ pub mod ordered_ids;
 pub mod register;
 pub mod retiring;
 pub mod sealing;
+pub mod spool;
 pub mod standing_in;
 pub mod voters;
 pub mod witnesses;

@@ -5,7 +5,7 @@ mod common;
 use common::expect_violation;
 use tidepool_models::{
     chains, ghosts, guesses, handover, healing, inheritance, intents, leases, refute, retiring,
-    sealing, standing_in, verify, voters, witnesses,
+    sealing, spool, standing_in, verify, voters, witnesses,
 };
 
 fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
@@ -246,5 +246,23 @@ fn intents_need_each_safeguard() {
     for safeguard in [LandFirst, UndoAttempt, FreshInquiry, IntentIsLock, PruningLimit, AwaitReplay]
     {
         expect_violation(safeguard, refute(intents::Intents { without: Some(safeguard) }));
+    }
+}
+
+fn spool(without: Option<spool::Safeguard>, has_clone: bool) -> spool::Spool {
+    spool::Spool { without, commits: 2, segments: 2, has_clone }
+}
+
+#[test]
+fn the_spool_is_safe() {
+    println!("spool, with a spare: {} states", verify(spool(None, false)));
+    println!("spool, with a clone: {} states", verify(spool(None, true)));
+}
+
+#[test]
+fn the_spool_needs_each_safeguard() {
+    use spool::Safeguard::*;
+    for safeguard in [HoldAtStart, LookAgain, Token, StoreFirst, CreateOnly, RisingFloor, LoudGap] {
+        expect_violation(safeguard, refute(spool(Some(safeguard), safeguard == Token)));
     }
 }

@@ -97,6 +97,7 @@ pub struct World {
     pub stored_pages: StoredPages,
     /// See `invariants/feed.rs`.
     pub feed_through: tidepool_base::Timestamp,
+    pub spool_through: tidepool_base::Timestamp,
     pub events: u64,
     pub counts: BTreeMap<&'static str, u64>,
     violation: Option<Violation>,
@@ -121,6 +122,7 @@ impl World {
             membership: Membership::default(),
             stored_pages: StoredPages::default(),
             feed_through: Default::default(),
+            spool_through: Default::default(),
             events: 0,
             counts: BTreeMap::new(),
             violation: None,

@@ -117,6 +117,7 @@ async fn run(
     if hub.index == 0 {
         spawn_local(keep_collecting_garbage(engine.clone()));
         spawn_local(super::feed::keep(process.clone(), engine.clone()));
+        spawn_local(super::spool::keep(process.clone(), engine.clone()));
         spawn_local(super::standby::review_at_each_join(process.clone(), engine.clone()));
         spawn_local(super::standby::keep_reporting(process.clone(), engine.clone()));
         spawn_local(super::holds::inherit_at_each_join(process.clone(), engine.clone()));

@@ -11,14 +11,14 @@ use tidepool_base::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Process;
-use crate::{Operator, Shipped};
+use crate::{Cursor, Operator, Shipped};
 
 const POLL: Duration = Duration::from_millis(10);
 /// A backup that runs speaks several times a second.
 const SILENCE: Duration = Duration::from_secs(3);
 /// One that has been silent for this long is not even mentioned.
 const MEMORY: Duration = Duration::from_secs(600);
-/// How long a node that has just joined listens for a backup whose holds it has taken over.
+/// How long a node that has just joined listens for a backup.
 const FIRST_WORD: Duration = Duration::from_secs(1);
 const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// `tidepool down` waits a little longer.
@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) struct Followers {
     by_place: BTreeMap<u32, (Shipped, Instant)>,
     is_waiting: bool,
+    /// When it first served.
+    pub joined: Option<Instant>,
 }
 
 impl Followers {
@@ -53,10 +55,20 @@ impl Followers {
 impl Process {
     /// For when no client is left.
     pub(super) async fn await_backups(&self) {
-        let (began, has_holds) =
-            (Instant::now(), self.ask_each(|it| !it.log_holders().is_empty()).contains(&true));
-        while has_holds && self.followers.lock().by_place.is_empty() && began.elapsed() < FIRST_WORD
-        {
+        let began = Instant::now();
+        let is_unheard = || self.followers.lock().by_place.is_empty();
+        let cursors = timeout(FIRST_WORD, self.followed_cursors()).await.unwrap_or_default();
+        if !cursors.is_empty() {
+            timeout(FIRST_WORD, self.operator().tick()).await.ok();
+        }
+        let has_holds = self.ask_each(|it| !it.log_holders().is_empty()).contains(&true);
+        let joined = self.followers.lock().joined;
+        let until = match cursors.iter().any(|it| it.runner.is_some()) {
+            true => began + SILENCE,
+            false if has_holds => began + FIRST_WORD,
+            false => joined.map_or(began, |it| it + FIRST_WORD),
+        };
+        while is_unheard() && Instant::now() < until {
             sleep(POLL).await;
         }
         let is_any_running = self.followers.lock().least_running().is_some();
@@ -79,16 +91,25 @@ impl Process {
             }
             sleep(POLL).await;
         }
-        if self.followers.lock().any_lacks(goal) {
+        if is_unheard() && !cursors.is_empty() || self.followers.lock().any_lacks(goal) {
             tracing::warn!(
                 "the archive may lack the last commits, since its backup is not running"
             );
         }
     }
 
+    pub(super) fn operator(&self) -> Operator {
+        Operator::with_secret(self.options.cluster.clone(), self.secret.clone())
+    }
+
+    async fn followed_cursors(&self) -> Vec<Cursor> {
+        let cursors = self.operator().spool().await.unwrap_or_default().cursors.into_values();
+        cursors.filter(|it| !it.lapses()).collect()
+    }
+
     /// At or above all that have been acknowledged.
     async fn last_commit(&self) -> Timestamp {
-        let operator = Operator::with_secret(self.options.cluster.clone(), self.secret.clone());
+        let operator = self.operator();
         loop {
             match operator.snapshot().await {
                 Ok(snapshot) => return snapshot,

@@ -8,6 +8,7 @@
 //! | watchdog | any shard whose thread is held up | `watchdog` |
 //! | door | new clients until their startup packet, and cancel requests | `door`, `logins` |
 //! | capture | the change feed, on one node, while there is a slot | `feed` |
+//! | spool | a batch of the logs, on one node, while a backup is behind | `spool` |
 //! | main | makes links, answers questions, handles signals | this one |
 
 mod admission;
@@ -35,6 +36,7 @@ mod prefault;
 mod prepared;
 mod relay;
 mod report;
+mod spool;
 mod standby;
 mod strain;
 mod supervision;
@@ -93,6 +95,9 @@ pub(crate) struct Process {
     ways_back: Mutex<feed::WaysBack>,
     /// The last of its incarnations that has taken over the holds on the logs.
     heir_of_holds: Mutex<Option<tidepool_base::Incarnation>>,
+    spool: Mutex<spool::Gauges>,
+    /// Whether the last batch that it made had nothing but ticks.
+    was_spool_idle: Mutex<bool>,
     followers: Mutex<followers::Followers>,
     drain_requested: Notify,
     /// How many requests to drain are looking for a node that stays.
@@ -196,6 +201,8 @@ impl Process {
             prepared: Mutex::default(),
             ways_back: Mutex::default(),
             heir_of_holds: Mutex::default(),
+            spool: Mutex::default(),
+            was_spool_idle: Mutex::default(),
             followers: Mutex::default(),
             drain_requested: Notify::new(),
             pending_drains: AtomicUsize::new(0),

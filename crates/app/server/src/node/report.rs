@@ -135,7 +135,20 @@ impl Process {
         let prepared = *self.prepared.lock();
         let stopped_ways_back = self.ways_back.lock().stopped;
         let way_back_lag = self.ways_back.lock().lag_seconds();
+        let spool = *self.spool.lock();
         numbers.extend([
+            (
+                crate::status::SPOOL_BYTES,
+                "Commits that wait for a backup, in one copy.",
+                spool.bytes,
+            ),
+            (crate::status::SPOOL_PERCENT, "Of the budget for those.", spool.percent),
+            (
+                crate::status::SPOOL_STANDSTILL,
+                "How long an archive has not moved.",
+                spool.standstill_seconds,
+            ),
+            (crate::status::ARCHIVE_GAPS, "Archives whose commits have been given up.", spool.gaps),
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
             ("borrowed_rounds_total", "Rounds that siblings made.", borrowed_rounds),

@@ -73,6 +73,21 @@ pub(super) async fn perform(
             let is_waiting = tasks.process.followers.lock().hear(shipped);
             reply(link, Ok(is_waiting)).await
         }
+        Task::Tick => {
+            reply(link, async { super::spool::tick_now(tasks.begin()?).await }.await).await
+        }
+        Task::Spool => reply(link, async { super::spool::read(tasks.begin()?).await }.await).await,
+        Task::AmendSpool(amendment, changes) => {
+            reply_in_time(link, async {
+                match super::spool::amend(tasks.begin()?, amendment, changes).await {
+                    Err(error) if matches!(error.downcast_ref(), Some(EngineError::DiskFull)) => {
+                        Ok(None)
+                    }
+                    outcome => outcome.map(Some),
+                }
+            })
+            .await
+        }
         Task::LogHolders => reply(link, tasks.with_live(|node, _| node.log_holders())).await,
         Task::LogExcerpt { after, through, from } => {
             reply(link, tasks.with_live(|node, _| node.log_excerpt(after, through, from))).await;

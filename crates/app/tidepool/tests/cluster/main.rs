@@ -97,6 +97,7 @@ mod shortages;
 mod shortcuts;
 mod slow_nodes;
 mod snapshots;
+mod spool;
 mod spring;
 mod standby;
 mod standby_sessions;

@@ -56,3 +56,18 @@ fn down_fails_if_the_backup_cannot_reach_its_place() {
     assert!(complaint.contains("did not store the last commits"), "{complaint}");
     assert!(succeed(&mut bank.tidepool(&["down"])).contains("Nothing was running"));
 }
+
+#[test]
+fn a_stop_just_after_a_start_loses_nothing_in_silence() {
+    let (bank, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    rows(&mut bank.connect(0), "CREATE TABLE payments (id int)");
+    let backup = followed(&bank, archive.path());
+    bank.down();
+    bank.up();
+    rows(&mut bank.connect(0), "INSERT INTO payments VALUES (0)");
+    let down = bank.tidepool(&["down"]).output().unwrap();
+    drop(backup);
+    if down.stderr.is_empty() {
+        assert_eq!(count(archive.path(), 1), ["1"]);
+    }
+}

@@ -308,13 +308,17 @@ fn a_clone_that_has_taken_the_place_is_restored_only_by_name() {
 fn a_restore_does_not_succeed_on_older_disks_that_lack_its_pages() {
     let (first, heir) = (start("--nodes 1"), start("--nodes 1"));
     let bucket = Bucket::start(&first);
-    rows(&mut first.connect(0), "CREATE TABLE accounts AS SELECT generate_series(1, 100000)");
+    let fill = "SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 12000) n";
+    rows(&mut first.connect(0), &format!("CREATE TABLE accounts AS {fill}"));
     succeed(&mut bucket.by(&bucket.address, first.tidepool(&["backup", "--jobs", "1", "--to"])));
     let link = Relay::slow(&bucket.address, Duration::from_millis(400));
-    let mut restore =
-        Background::start(&mut bucket.by(&link.address(), heir.tidepool(&["restore", "--from"])));
-    eventually("it has begun", || heir.metric("tidepool_log_appended_bytes_total") > 0.0);
-    // It is now waiting for the file of rows. Its next turn will wait for the node.
+    let command = heir.tidepool(&["restore", "--jobs", "1", "--from"]);
+    let mut restore = Background::start(&mut bucket.by(&link.address(), command));
+    let logged = || heir.metric("tidepool_log_appended_bytes_total");
+    eventually("it has begun", || logged() > 0.0);
+    let at_first = logged();
+    eventually("it has written a file", || logged() > at_first);
+    // It is now waiting for the second and last. Its next turn will wait for the node.
     std::thread::sleep(Duration::from_millis(200));
     restore.pause();
     heir.kill("node0");
@@ -332,6 +336,6 @@ fn a_restore_does_not_succeed_on_older_disks_that_lack_its_pages() {
     let is_noticed = || heir.process("store0").log_tail(100).contains("bad disk");
     eventually("it ends, or is held up", || restore.has_ended() || is_noticed());
     if restore.has_ended() && restore.has_output_line() {
-        assert_eq!(rows(&mut heir.connect(0), "SELECT count(*) FROM accounts"), ["100000"]);
+        assert_eq!(rows(&mut heir.connect(0), "SELECT count(*) FROM accounts"), ["12000"]);
     }
 }

@@ -1,6 +1,6 @@
 //! Whether a cluster may back up to a place.
 
-use tidepool_base::ClusterId;
+use tidepool_base::{ClusterId, Timestamp};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Fingerprint, Operator};
 
@@ -38,12 +38,17 @@ pub(crate) async fn check_history(
     source: &Target,
     archive: &Archive,
     fingerprints: &[Fingerprint],
+    parting: Option<(&Series, Timestamp)>,
 ) -> Result<(), Error> {
     // In this order, because another backup may be adding to the place.
     let mut recent = history::recent(archive).await?;
     let (rows, mut own) = (source.read(RESTORE_STATE, history::range()).await?, History::default());
     rows.iter().for_each(|(key, row)| own.add(key, row));
     recent.retain(|(survey, _)| survey.is_complete());
+    if let Some((series, through)) = parting {
+        let last = recent.iter().filter_map(|it| it.1.as_ref()).find(|it| it.series == series.name);
+        last.into_iter().for_each(|last| own.part_from(last, through));
+    }
     let verdict = judge(source, archive, fingerprints, &own, &recent).await;
     match verdict {
         Ok(()) => {

@@ -75,7 +75,7 @@ pub(crate) struct Segment {
     pub holds: Option<Holds>,
     /// No later one has made any id in the series so far.
     pub newest_incarnation: Incarnation,
-    /// In order, all between `after` and `through`.
+    /// In order, and none above `through`.
     pub moments: Vec<Moment>,
     pub writes: Vec<(Timestamp, RowKey, Change)>,
     /// The cluster that has all of the series so far has this note. Earlier releases named none.

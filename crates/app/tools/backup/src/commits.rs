@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use tidepool_base::Timestamp;
 use tidepool_base::control::Member;
+use tidepool_base::{Change, Timestamp, TreeId};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{Bookmarks, Logs, Mark, Operator, ServerError, Witness};
+use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Origin, Segment, aside};
@@ -26,7 +27,7 @@ const REJOIN_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) struct SeriesTag(pub u32);
 
 impl SeriesTag {
-    fn of(holder: u64) -> SeriesTag {
+    pub fn of(holder: u64) -> SeriesTag {
         SeriesTag((holder >> u32::BITS) as u32)
     }
 }
@@ -39,13 +40,23 @@ pub(crate) struct Census {
 }
 
 impl Census {
+    /// The last, unless it is old.
+    pub async fn refresh(
+        last: &mut Option<(Instant, Census)>,
+        operator: &Operator,
+    ) -> Result<Census, ServerError> {
+        match last {
+            Some((taken, census)) if taken.elapsed() < CENSUS_INTERVAL => Ok(census.clone()),
+            _ => Ok(last.insert((Instant::now(), Census::take(operator).await?)).1.clone()),
+        }
+    }
+
     async fn take(operator: &Operator) -> Result<Census, ServerError> {
         let Mark { through, view, .. } = operator.mark().await?;
         let holders = try_join_all(view.members.iter().map(|it| operator.log_holders(it))).await?;
-        Ok(Census {
-            after: through,
-            holding: holders.into_iter().flatten().map(SeriesTag::of).collect(),
-        })
+        let mut holding = BTreeSet::from_iter(holders.into_iter().flatten().map(SeriesTag::of));
+        holding.extend(operator.spool().await?.unbroken().map(|it| SeriesTag(it.0)));
+        Ok(Census { after: through, holding })
     }
 
     pub fn is_after_the_end_of(&self, series: Origin) -> bool {
@@ -57,6 +68,21 @@ impl Census {
 pub(crate) struct Holds {
     holder: u64,
     witnesses: BTreeSet<Witness>,
+}
+
+impl Holds {
+    /// A segment that was read behind a cursor has a token in the holder's place, and no witnesses.
+    pub fn pledged(token: u64) -> Holds {
+        Holds { holder: token, witnesses: BTreeSet::new() }
+    }
+
+    pub fn token(&self) -> u64 {
+        self.holder
+    }
+
+    pub fn new_token(SeriesTag(tag): SeriesTag) -> u64 {
+        u64::from(tag) << u32::BITS | u64::from(rand::random::<u32>())
+    }
 }
 
 pub(crate) struct Commits<'a> {
@@ -201,9 +227,7 @@ impl<'a> Commits<'a> {
     /// After [`Error::Cluster`] it may be tried again.
     async fn read_segment(&mut self, notes: &Notes<'_>) -> Result<(Segment, Reading), Error> {
         let (operator, after) = (self.operator, self.archived);
-        if self.census.as_ref().is_none_or(|(taken, _)| taken.elapsed() >= CENSUS_INTERVAL) {
-            self.census = Some((Instant::now(), Census::take(operator).await?));
-        }
+        let census = Census::refresh(&mut self.census, operator).await?;
         let asked = jiff::Timestamp::now();
         let Mark { through: present, view, newest_incarnation } = operator.mark().await?;
         let until = jiff::Timestamp::now();
@@ -223,11 +247,8 @@ impl<'a> Commits<'a> {
         let (through, bookmarks) = (logs.through(), logs.bookmarks.take());
         let reading = Reading { log_bytes: logs.size_bytes(), has_caught_up: through == present };
         let mut writes = aside(move || logs.merge()).await?;
-        writes.retain(|(_, row, _)| row.tree != tidepool_base::TreeId::EVENTS);
-        // A restore writes its pages past the logs.
-        if writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE && !history::is_note(row)) {
-            return Err(Error::Gap);
-        }
+        tidepool_server::take_sightings(&mut writes);
+        keep_only_commits(&mut writes)?;
 
         // The witnesses have shown that the series is this cluster's. If that has died just now, the
         // segment is as good as unread, and must not stand in the way of its next series.
@@ -258,11 +279,7 @@ impl<'a> Commits<'a> {
             moments,
             writes,
             note,
-            census: self
-                .census
-                .as_ref()
-                .map(|(_, census)| census.clone())
-                .filter(|it| it.after <= through),
+            census: Some(census).filter(|it| it.after <= through),
             fingerprints: Vec::new(),
             clock: None,
         };
@@ -274,6 +291,17 @@ impl<'a> Commits<'a> {
         let members = self.operator.view().await.unwrap_or_default().members;
         let release = |member| self.operator.release_logs(member, self.holder, self.held_after);
         join_all(members.iter().map(release)).await;
+    }
+}
+
+/// Takes out the feed's events. Fails at a turn of a restore, which writes its pages past the logs.
+pub(crate) fn keep_only_commits(
+    writes: &mut Vec<(Timestamp, RowKey, Change)>,
+) -> Result<(), Error> {
+    writes.retain(|(_, row, _)| row.tree != TreeId::EVENTS);
+    match writes.iter().any(|(_, row, _)| row.tree == RESTORE_STATE && !history::is_note(row)) {
+        true => Err(Error::Gap),
+        false => Ok(()),
     }
 }
 

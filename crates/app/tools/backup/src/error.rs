@@ -19,6 +19,8 @@ pub enum Error {
     Directory(#[from] std::io::Error),
     #[error("the logs were not kept, because all nodes restarted or the backup fell far behind")]
     Gap,
+    #[error("another backup has taken over")]
+    Replaced,
     #[error("another backup is writing to {0}")]
     Rival(String),
     #[error(

@@ -227,6 +227,13 @@ impl History {
         })
     }
 
+    /// For a series to which another cluster has added, beyond `through`. A later note of its own then proves nothing.
+    pub fn part_from(&mut self, LastNote { series, note }: &LastNote, through: Timestamp) {
+        if let Some(own) = self.0.get_mut(&key_of(series)).filter(|own| **own != note.number) {
+            *own = (*own).min(through.0 as i64).min(note.number - 1);
+        }
+    }
+
     pub fn has_part_of(&self, series: &Series) -> bool {
         self.0.contains_key(&key_of(&series.name))
     }

@@ -21,7 +21,9 @@ mod patience;
 mod plan;
 mod restore;
 mod rows;
+mod shipping;
 mod standby;
+mod starting;
 mod survey;
 mod take;
 mod target;
@@ -35,7 +37,7 @@ use std::num::NonZeroUsize;
 pub use error::Error;
 pub use restore::{RestoreOptions, restore};
 pub use standby::{PromoteOptions, Promoted, StandbyOptions, promote, standby};
-pub use take::{BackupOptions, backup};
+pub use take::{BackupOptions, backup, retire};
 
 const MAX_USUAL_JOBS: usize = 48;
 

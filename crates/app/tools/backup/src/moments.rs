@@ -2,7 +2,8 @@
 //!
 //! Commits carry no time of day, so a backup keeps noting snapshots, with the time by its own clock.
 //! That clock may be set, forwards or back, so nothing here takes the times to rise. A time is restored
-//! only if the backup noted a snapshot just before it, and its clock passed it once.
+//! only if the backup noted a snapshot just before it, and its clock passed it once. Or else if it lies between two
+//! snapshots that have the same rows. Where the backup has noted none, the spool's stand in, by the clock of a node.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -11,11 +12,12 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
-use tidepool_server::Operator;
+use tidepool_base::{Timestamp, TreeId};
+use tidepool_server::{Operator, Sighting};
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
-use crate::archive::{Manifest, Moment, Series};
+use crate::archive::{File, Manifest, Moment, Segment, Series};
 use crate::plan::Goal;
 use crate::survey::Survey;
 
@@ -28,6 +30,8 @@ const MOST_UNANSWERED: usize = 64;
 const TOLERANCE: SignedDuration = SignedDuration::from_millis(500);
 /// A clock that shows a time this soon after another has passed that one, and not leapt over it.
 const SOON: SignedDuration = SignedDuration::from_secs(60);
+/// Between two of the backup's own that are this far apart, the spool's are kept.
+const HOLE: SignedDuration = SignedDuration::from_millis(200);
 const SEGMENTS_READ_AHEAD: usize = 16;
 
 /// What the backup's clock has shown in a series so far.
@@ -74,6 +78,26 @@ pub(crate) async fn note(operator: &Operator, moments: &RefCell<Vec<Moment>>) {
     }
 }
 
+pub(crate) fn of_sighting(Sighting { asked, answered, snapshot }: Sighting) -> Option<Moment> {
+    let [asked, answered] = [asked, answered].map(|it| jiff::Timestamp::from_microsecond(it).ok());
+    Some(Moment { asked: asked?, answered: answered?, snapshot })
+}
+
+/// Two clocks never quite agree, so a node's moments must fit between the backup's `own`.
+pub(crate) fn keep_those_in_holes(nodes: &mut Vec<Moment>, mut own: Vec<Moment>) {
+    own.sort_by_key(|it| (it.snapshot, it.asked));
+    let now = jiff::Timestamp::now();
+    nodes.retain(|moment| {
+        let (before, after) =
+            own.split_at(own.partition_point(|it| it.snapshot <= moment.snapshot));
+        let end = after.first().map_or(now, |it| it.answered);
+        moment.asked < end
+            && before
+                .last()
+                .is_none_or(|it| it.answered < moment.asked && it.asked.duration_until(end) > HOLE)
+    });
+}
+
 /// The state just before `wanted`, by way of the newest base that leads there.
 pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result<Goal, Error> {
     let (mut search, mut covered, mut flaw) = (Search::new(wanted), Vec::new(), None);
@@ -91,7 +115,7 @@ pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result
                 // A small step back hides between the ends of two segments.
                 let slack = if earliest.is_some() { SOON } else { SignedDuration::ZERO };
                 if is_anywhere || first.time <= wanted && until.duration_until(wanted) <= slack {
-                    search.look_through(&series, manifest, last).await?;
+                    search.look_through(&series, manifest, first.through, last).await?;
                 }
                 Ok::<_, Error>(first)
             };
@@ -116,11 +140,34 @@ pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result
     }
 }
 
+/// Whether only the cluster's own bookkeeping was committed above `after` and up to `through`, which is no later than the segment `last`.
+async fn is_still(
+    series: &Series,
+    after: Timestamp,
+    through: Timestamp,
+    last: u64,
+) -> Result<bool, Error> {
+    let digest = move |segment: Segment| {
+        let mut writes = segment.writes.iter().filter(|it| after < it.0 && it.0 <= through);
+        let bookkeeping = [TreeId::FEED, TreeId::RESTORE_STATE, TreeId::GARBAGE];
+        (writes.all(|it| bookkeeping.contains(&it.1.tree)), segment.after)
+    };
+    let read = async |number| series.read_with(File::Log(number), digest).await;
+    let mut segments = stream::iter((0..=last).rev()).map(read).buffered(SEGMENTS_READ_AHEAD);
+    while let Some(digest) = segments.next().await {
+        let (is_still, start) = digest?;
+        if !is_still || start <= after {
+            return Ok(is_still);
+        }
+    }
+    Ok(false)
+}
+
 struct Search {
     wanted: jiff::Timestamp,
     best: Option<Goal>,
     /// The least snapshot that was asked for soon after the wanted time.
-    passed: Option<tidepool_base::Timestamp>,
+    passed: Option<Timestamp>,
     /// The nearest times on either side that can be restored.
     before: Option<jiff::Timestamp>,
     after: Option<jiff::Timestamp>,
@@ -135,17 +182,40 @@ impl Search {
         &mut self,
         series: &Series,
         manifest: Manifest,
+        earliest: Timestamp,
         last: u64,
     ) -> Result<(), Error> {
+        // The last moment before the wanted time and the first after it, with their segments.
+        let (mut below, mut above) = (None::<(Moment, u64)>, None::<(Moment, u64)>);
         let read = async |number| (number, series.segment_without_writes(number).await);
         let numbers = stream::iter(manifest.first_restorable..=last);
         let mut segments = numbers.map(read).buffered(SEGMENTS_READ_AHEAD);
         while let Some((number, segment)) = segments.next().await {
             let mut segment = segment?;
-            segment.moments.retain(|_| number > manifest.first_restorable);
+            // One of a node's may have come a segment late.
+            segment
+                .moments
+                .retain(|it| number > manifest.first_restorable && it.snapshot >= earliest);
             for &moment in segment.moments.iter().chain([&segment.end()]) {
                 self.consider(moment, || Goal::new(series, manifest, number, moment));
+                let Moment { asked, answered, snapshot } = moment;
+                if asked.max(answered) <= self.wanted
+                    && below.is_none_or(|it| it.0.snapshot < snapshot)
+                {
+                    below = Some((moment, number));
+                } else if asked.min(answered) >= self.wanted
+                    && above.is_none_or(|it| snapshot < it.0.snapshot)
+                {
+                    above = Some((moment, number));
+                }
             }
+        }
+        if let (None, Some((start, number)), Some((end, last))) = (&self.best, below, above)
+            && start.snapshot <= end.snapshot
+            && is_still(series, start.snapshot, end.snapshot, last).await?
+        {
+            let (time, at) = (self.wanted, Some(self.wanted));
+            self.best = Some(Goal { time, at, ..Goal::new(series, manifest, number, start) });
         }
         Ok(())
     }

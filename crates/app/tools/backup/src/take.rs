@@ -6,23 +6,22 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::Timestamp;
-use tidepool_server::{ClusterOptions, Fingerprint, Milestone, Operator, Shipped};
+use tidepool_base::{Shortcut, Timestamp};
+use tidepool_server::{Amendment, ClusterOptions, Fingerprint, Milestone, Shipped, Terms};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::admission::{check_history, check_source};
-use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, RETRY_PAUSE, Series};
+use crate::admission::check_source;
+use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, RETRY_PAUSE, Series};
 use crate::audit::Audit;
-use crate::commits::Commits;
-use crate::history::{Note, Notes};
+use crate::history::Notes;
 use crate::moments::Clock;
 use crate::pace::Pace;
 use crate::patience::Patience;
-use crate::survey::Survey;
+use crate::starting::{self, Source, Start};
 use crate::target::Target;
 use crate::uplink::{Backlog, Unstored};
-use crate::{Error, jobs_for, moments, rows, survey};
+use crate::{Error, jobs_for, moments, rows};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
@@ -55,6 +54,13 @@ pub struct BackupOptions {
     /// Memory for commits, compressed, while the archive is out of reach or too slow for them
     #[arg(long, env = "TIDEPOOL_BACKUP_BACKLOG_MIB", default_value_t = 2048)]
     backlog_mib: usize,
+    /// With the spool, how much the cluster keeps for this place while the backup is away, in one copy
+    #[arg(long, env = "TIDEPOOL_BACKUP_SPOOL_MIB", default_value_t = 256 << 10)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    spool_mib: u32,
+    /// Take no backup, but have the cluster keep nothing more for this place
+    #[arg(long, env = "TIDEPOOL_BACKUP_RETIRE")]
+    pub retire: bool,
     /// The share of busy nodes' time that reading the rows may take. Of idle ones it takes more
     #[arg(long, env = "TIDEPOOL_BACKUP_PERCENT", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=100))]
@@ -68,6 +74,19 @@ pub struct BackupOptions {
     jobs: Option<std::num::NonZeroUsize>,
 }
 
+impl BackupOptions {
+    fn terms(&self) -> Terms {
+        let endpoint =
+            ["AWS_ENDPOINT", "AWS_ENDPOINT_URL"].map(|it| std::env::var(it).unwrap_or_default());
+        let name = match self.to.starts_with("s3://") {
+            true => endpoint.concat() + &self.to,
+            false => std::path::absolute(&self.to).unwrap_or_default().display().to_string(),
+        };
+        let place = crc32c::crc32c(name.trim_end_matches('/').as_bytes());
+        Terms { place, is_followed: self.follow, budget_bytes: u64::from(self.spool_mib) << 20 }
+    }
+}
+
 /// How far the log is stored.
 #[derive(Clone, Copy)]
 struct Archived {
@@ -75,17 +94,6 @@ struct Archived {
     through: Timestamp,
     /// By this run.
     time: Option<jiff::Timestamp>,
-}
-
-/// Where a run takes up a series.
-struct Start<'a> {
-    series: Series,
-    manifests: Vec<Manifest>,
-    segments: u64,
-    commits: Commits<'a>,
-    note: Option<Note>,
-    fingerprints: Vec<Fingerprint>,
-    clock: Option<Clock>,
 }
 
 /// The work on one series.
@@ -122,13 +130,12 @@ pub async fn backup(
     let source = &Target::open(cluster, patience).await?;
     let operator = &*source.operator;
     check_source(source, &archive).await?;
-    let earlier = if options.follow { find_earlier_run(operator, &archive).await? } else { None };
-    let mut start = match earlier {
-        Some(earlier) => earlier,
-        None => start_series(source, &archive).await?,
-    };
-    loop {
-        let Start { series, manifests, segments, mut commits, note, fingerprints, clock } = start;
+    let terms = Shortcut::Spool.is_on().then(|| options.terms());
+    let mut start = starting::first(source, &archive, options.follow, terms.as_ref(), stop).await?;
+    while let Some(Start { series, manifests, segments, mut commits, note, fingerprints, clock }) =
+        start
+    {
+        let seat = commits.seat();
         let run = Run {
             source,
             options,
@@ -138,7 +145,7 @@ pub async fn backup(
             series,
             archived: watch::Sender::new(Archived {
                 segments,
-                through: commits.archived,
+                through: commits.archived(),
                 time: None,
             }),
             moments: RefCell::default(),
@@ -148,7 +155,9 @@ pub async fn backup(
             stop,
             on_restorable,
         };
+        let stored = || run.archived.borrow().through;
         let outcome = tokio::select! {
+            () = async { seat.expect("it is there").keep_beating(stored).await }, if seat.is_some() => unreachable!(),
             outcome = run.archive_log(&mut commits) => outcome,
             outcome = run.take_bases() => outcome,
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
@@ -159,11 +168,23 @@ pub async fn backup(
         if options.follow && stop.get() {
             run.inform_nodes(false).await;
         }
-        // Otherwise the holds are left for the next run to take over, until they lapse.
-        if !options.follow || matches!(outcome, Err(Error::Gap)) {
-            commits.release().await;
+        match &commits {
+            // Otherwise the holds are left for the next run to take over, until they lapse.
+            Source::Held(held) if !options.follow || matches!(outcome, Err(Error::Gap)) => {
+                held.release().await
+            }
+            Source::Held(_) => {}
+            Source::Spooled(shipper) if options.follow => shipper.seat.leave(stored()).await,
+            Source::Spooled(shipper) => shipper.seat.end().await,
         }
         match outcome {
+            Err(Error::Replaced | Error::Rival(_))
+                if options.follow && seat.is_some() && stop.get() =>
+            {
+                return Ok(());
+            }
+            Err(Error::Gap | Error::Replaced | Error::Rival(_))
+                if options.follow && seat.is_some() && !stop.get() => {}
             Err(Error::Gap) if options.follow && !stop.get() => {
                 // The holds may have moved on because another run has.
                 let next = run.archived.borrow().segments;
@@ -174,74 +195,62 @@ pub async fn backup(
             }
             outcome => return outcome,
         }
-        start = loop {
-            match start_series(source, &archive).await {
-                Err(error) if error.may_pass() && !stop.get() => {
-                    tracing::error!(%error, "cannot start a new series; trying again");
-                    sleep(RETRY_PAUSE).await;
+        let starting = async {
+            loop {
+                match starting::next(source, &archive, terms.as_ref(), stop).await {
+                    Err(error) if error.may_pass() && !stop.get() => {
+                        tracing::error!(%error, "cannot start a new series; trying again");
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    start => return start,
                 }
-                start => break start?,
             }
         };
+        // A node that stops meanwhile must know that its commits are not safe. With the spool, it asks the cursor.
+        let warning = async {
+            loop {
+                tell_nodes(source, options, Timestamp::ZERO, true).await;
+                sleep(NEWS_INTERVAL).await;
+            }
+        };
+        start = tokio::select! {
+            start = starting => start?,
+            never = warning, if terms.is_none() => never,
+        };
     }
+    Ok(())
 }
 
-async fn start_series<'a>(source: &'a Target, archive: &Archive) -> Result<Start<'a>, Error> {
-    let Target { operator, patience, .. } = source;
-    let fingerprints = operator.fingerprints().await;
-    check_history(source, archive, &fingerprints).await?;
-    let mut commits = patience.persist(async || Ok(Commits::hold(operator).await?)).await?;
-    commits.archived = patience.persist(async || Ok(operator.snapshot().await?)).await?;
-    // A restore that begins after this shows in the log.
-    let cluster = check_source(source, archive).await;
-    if cluster.is_err() {
-        commits.release().await;
-    }
-    let series = archive.new_series(Origin {
-        cluster: cluster?,
-        start: commits.archived,
-        tag: Some(commits.tag()),
-    });
-    Ok(Start {
-        series,
-        manifests: Vec::new(),
-        segments: 0,
-        commits,
-        note: None,
-        fingerprints,
-        clock: Some(Clock::NEW),
-    })
+/// Says whether some node is waiting for more.
+async fn tell_nodes(
+    source: &Target,
+    options: &BackupOptions,
+    through: Timestamp,
+    goes_on: bool,
+) -> bool {
+    let shipped = Shipped { place: options.terms().place, through, goes_on };
+    source.operator.tell_shipped(shipped).await.unwrap_or(false)
 }
 
-/// The end of the latest series that was followed.
-async fn find_earlier_run<'a>(
-    operator: &'a Operator,
-    archive: &Archive,
-) -> Result<Option<Start<'a>>, Error> {
-    let followed =
-        survey::all(archive).await?.into_iter().filter(|it| it.is_followed() && it.end.is_some());
-    let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
-        followed.max_by_key(Survey::reach)
-    else {
-        return Ok(None);
+/// Has the cluster keep nothing more for the place. Says whether it was keeping anything.
+pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<bool, Error> {
+    let source = Target::open(cluster, Patience::default()).await?;
+    let archive = match Archive::open(&options.to, &options.key, false) {
+        Err(Error::NoBackup(_)) => None,
+        archive => Some(archive?),
     };
-    let is_damaged = |error| matches!(error, Error::Damaged { .. } | Error::Unreadable { .. });
-    let Some(holds) = end.holds.filter(|_| series.origin().is_some()) else { return Ok(None) };
-    let commits = Commits::resume(operator, holds, end.through, end.time);
-    // After a damaged segment, nothing more of the series could be restored. And the earlier run may still be writing.
-    if series.segment(last + 1).await.is_err_and(is_damaged)
-        || !series.is_kept_from_rivals(last).await?
-    {
-        commits.release().await;
-        return Ok(None);
+    let tags = starting::cursors_of(&source, archive.as_ref(), &options.terms()).await?;
+    for &tag in &tags {
+        let end =
+            async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
+        source.patience.persist(end).await?;
     }
-    let (note, fingerprints, clock) = (end.note, end.fingerprints, end.clock);
-    Ok(Some(Start { series, manifests, segments: last + 1, commits, note, fingerprints, clock }))
+    Ok(!tags.is_empty())
 }
 
 impl Run<'_> {
     /// Returns when it is told to stop. Whatever ends the reading, all that was read is stored first.
-    async fn archive_log(&self, commits: &mut Commits<'_>) -> Result<(), Error> {
+    async fn archive_log(&self, commits: &mut Source<'_>) -> Result<(), Error> {
         let backlog = Backlog::default();
         let reading = async {
             let outcome = self.read_segments(commits, &backlog).await;
@@ -259,10 +268,10 @@ impl Run<'_> {
 
     async fn read_segments(
         &self,
-        commits: &mut Commits<'_>,
+        commits: &mut Source<'_>,
         backlog: &Backlog,
     ) -> Result<(), Error> {
-        let first = self.archived.borrow().segments;
+        let (first, mut earlier) = (self.archived.borrow().segments, Vec::new());
         for number in first.. {
             let (began, is_last) = (Instant::now(), self.stop.get());
             // Until a run has read a segment, the series may be a clone's, and must get no note.
@@ -272,8 +281,15 @@ impl Run<'_> {
             let (mut segment, reading) =
                 commits.next_segment(&self.notes, &self.source.patience).await?;
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
-            segment.moments = self.moments.borrow_mut().extract_if(.., is_covered).collect();
-            segment.moments.retain(|moment| moment.snapshot >= segment.after);
+            let mut own = Vec::from_iter(self.moments.borrow_mut().extract_if(.., is_covered));
+            own.retain(|moment| moment.snapshot >= segment.after);
+            let next = self.moments.borrow().first().copied();
+            moments::keep_those_in_holes(
+                &mut segment.moments,
+                [&earlier[..], &own, next.as_slice()].concat(),
+            );
+            segment.moments.extend(&own);
+            earlier = if own.is_empty() { earlier } else { own };
             segment.moments.sort_by_key(|moment| moment.snapshot);
             segment.holds.take_if(|_| !self.options.follow);
             segment.fingerprints.clone_from(&self.fingerprints.borrow());
@@ -286,14 +302,7 @@ impl Run<'_> {
             if is_last && reading.has_caught_up {
                 break;
             }
-            if timeout(ARCHIVE_PATIENCE, backlog.shrunk_to(0)).await.is_err() {
-                let backlog_kib = backlog.size_bytes() >> 10;
-                tracing::warn!(backlog_kib, "the archive is behind, so commits wait in memory");
-                backlog.shrunk_to(self.options.backlog_mib.saturating_mul(1 << 20)).await;
-            }
-            if backlog.size_bytes() > 0 {
-                self.source.patience.persist(async || commits.change_holder().await).await?;
-            }
+            self.await_room(commits, backlog).await?;
             // The logs are held for this segment until the next begins, and a load waits for that.
             if reading.has_caught_up && reading.log_bytes < BUSY_SEGMENT_BYTES {
                 let mut awaited = self.awaited.subscribe();
@@ -301,6 +310,24 @@ impl Run<'_> {
                     .await
                     .ok();
             }
+        }
+        Ok(())
+    }
+
+    async fn await_room(&self, commits: &mut Source<'_>, backlog: &Backlog) -> Result<(), Error> {
+        if timeout(ARCHIVE_PATIENCE, backlog.shrunk_to(0)).await.is_ok() {
+            return Ok(());
+        }
+        let Source::Held(held) = commits else {
+            tracing::warn!("the archive is behind, so commits wait in the cluster's spool");
+            backlog.shrunk_to(0).await;
+            return Ok(());
+        };
+        let backlog_kib = backlog.size_bytes() >> 10;
+        tracing::warn!(backlog_kib, "the archive is behind, so commits wait in memory");
+        backlog.shrunk_to(self.options.backlog_mib.saturating_mul(1 << 20)).await;
+        if backlog.size_bytes() > 0 {
+            self.source.patience.persist(async || held.change_holder().await).await?;
         }
         Ok(())
     }
@@ -328,21 +355,18 @@ impl Run<'_> {
         let mut archived = self.archived.subscribe();
         loop {
             let Archived { through, .. } = *archived.borrow_and_update();
-            if self.inform_nodes(true).await {
+            if self.inform_nodes(true).await && self.newest.borrow().is_some() {
                 self.awaited.send_modify(|it| *it = Timestamp(through.0 + 1).max(*it));
             }
             timeout(NEWS_INTERVAL, archived.changed()).await.ok();
         }
     }
 
+    /// Without a base, no commit is safe.
     async fn inform_nodes(&self, goes_on: bool) -> bool {
-        let (place, through) =
-            (crc32c::crc32c(self.options.to.as_bytes()), self.archived.borrow().through);
-        self.source
-            .operator
-            .tell_shipped(Shipped { place, through, goes_on })
-            .await
-            .unwrap_or(false)
+        let has_base = self.newest.borrow().is_some();
+        let through = if has_base { self.archived.borrow().through } else { Timestamp::ZERO };
+        tell_nodes(self.source, self.options, through, goes_on).await
     }
 
     /// Runs for ever, so that segments say where the stores are now.

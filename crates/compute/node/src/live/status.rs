@@ -162,6 +162,19 @@ impl LiveShard {
         }
     }
 
+    /// The same for the spool of backups.
+    pub fn spool_inquiry(&self) -> Option<(crate::FeedInquiry, crate::Pressure)> {
+        let (shard, reporter) = (&self.services, &self.reporter);
+        let (version, issued) = (shard.table_locks.schema_version, shard.stamps.last_issued);
+        Some((reporter.spooling.inquire(shard.me, version, issued)?, reporter.pressure))
+    }
+
+    pub fn learn_of_spool(&mut self, inquiry: crate::FeedInquiry, floor: Option<Timestamp>) {
+        if inquiry.shard == self.services.me {
+            self.reporter.spooling.learn(inquiry, floor);
+        }
+    }
+
     /// Every commit at or below this is durable, and no more will be made there.
     pub fn watermark(&self) -> Timestamp {
         self.services.progress.watermark

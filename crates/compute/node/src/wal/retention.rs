@@ -6,6 +6,9 @@
 //! In each epoch one shard, the *scribe*, lowers its reports to a *floor*. Its driver reads the stored state and raises the
 //! floor. A shard that has been told nothing keeps everything, so the invariant outlasts any failure, and a full stop too.
 //! Where there is no feed the floor rises by itself, until the schema version does, as it does when a feed is started.
+//!
+//! The spool of backups has a second floor of the same kind. That keeps no versions, and no commit waits for it: logs that fill up
+//! are shelved, and its driver must give way before the shelves are full.
 
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, Timestamp, planted};
@@ -29,6 +32,26 @@ pub struct Retention {
     /// There is no feed for as long as this is the version.
     idle_version: Option<SchemaVersion>,
     obstructed_rounds: u32,
+}
+
+/// What the spool's floor does to the logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Pressure {
+    #[default]
+    None,
+    /// Entries above it leave memory, and only the stores keep them.
+    Shelving,
+    Overflowing,
+}
+
+impl Pressure {
+    pub fn of(floor: Timestamp, saved_through: Timestamp, round: &Round) -> Pressure {
+        match floor < saved_through {
+            true if round.some_shelf_is_full => Pressure::Overflowing,
+            false if !round.some_log_is_full => Pressure::None,
+            _ => Pressure::Shelving,
+        }
+    }
 }
 
 /// The oldest node has enough to do, and the newest may be one that comes and goes.

@@ -35,6 +35,10 @@ pub enum FeedKey {
     Recording,
     /// Where the stream ended when a loss was accepted.
     Forks,
+    /// What is kept for places of backups. The feed's scribe sees to that too.
+    Spool,
+    /// The last that was logged for them of the time of day.
+    Tick,
 }
 
 impl FeedKey {

@@ -1,6 +1,7 @@
 //! Nothing that the change feed still needs is trimmed or pruned.
 //!
 //! The capture itself is not simulated. In its place a position, which no failure sets back, follows the scribe's watermark in fits and starts.
+//! The spool of backups, which needs only the logs, follows that position at a distance.
 
 use tidepool_base::{Timestamp, mark};
 
@@ -22,8 +23,26 @@ impl World {
         {
             mark!(feed_floor_rises, shard.watermark() > self.feed_through);
             shard.learn_of_feed(inquiry, Some(self.feed_through));
+            if let Some((inquiry, _)) = shard.spool_inquiry() {
+                shard.learn_of_spool(inquiry, Some(self.spool_through));
+            }
+            if self.feed_through.0.is_multiple_of(3) || self.feed_through >= shard.watermark() {
+                self.spool_through = self.feed_through;
+            }
             self.feed_through = self.feed_through.max(shard.watermark());
         }
+    }
+
+    /// For what has been trimmed.
+    pub(super) fn check_spool_has(&self, timestamp: Timestamp) -> Verdict {
+        let through = self.spool_through;
+        require!(
+            !self.shape.node.serves_feed || timestamp <= through,
+            "feed",
+            self.now(),
+            "the logs have lost {timestamp}, but the spool has only come to {through}"
+        );
+        Ok(())
     }
 
     /// For what has been trimmed, or may be pruned.

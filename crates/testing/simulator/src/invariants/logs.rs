@@ -137,6 +137,7 @@ impl World {
                 record.timestamp
             );
         }
-        self.check_feed_has(newest.unwrap_or_default())
+        self.check_feed_has(newest.unwrap_or_default())?;
+        self.check_spool_has(newest.unwrap_or_default())
     }
 }

@@ -57,8 +57,17 @@ fn is_lasting(error: &SqlError) -> bool {
 }
 
 impl Process {
-    fn with_first_shard<T>(&self, work: impl FnOnce(&mut LiveShard) -> T) -> Option<T> {
+    pub(super) fn with_first_shard<T>(&self, work: impl FnOnce(&mut LiveShard) -> T) -> Option<T> {
         self.hubs[0].core.lock().shard.live_mut().map(work)
+    }
+
+    /// How much more data would fill the fullest store.
+    pub(super) async fn free_bytes(&self) -> Option<u64> {
+        let stores = self.options.cluster.book().ask_all(&self.secret).await.ok()?;
+        let count = stores.len().max(COPIES) as u64;
+        let least =
+            stores.into_values().filter_map(|store| Some(store.status.ok()?.free_bytes)).min()?;
+        Some(least / COPIES as u64 * count)
     }
 }
 
@@ -134,7 +143,7 @@ impl Scribe {
             };
             let revision =
                 state.wait_for(is_due).await.ok().and_then(|it| Some(it.as_ref()?.revision));
-            if tidepool_feed::tidy(&self.engine, self.free_bytes()).await.is_ok() {
+            if tidepool_feed::tidy(&self.engine, self.process.free_bytes()).await.is_ok() {
                 tidy_revision = revision.unwrap_or_default();
             }
             sleep(TIDY_INTERVAL).await;
@@ -159,15 +168,5 @@ impl Scribe {
                 seen_revision = revision;
             }
         }
-    }
-
-    /// How much more data would fill the fullest store.
-    async fn free_bytes(&self) -> Option<u64> {
-        let stores =
-            self.process.options.cluster.book().ask_all(&self.process.secret).await.ok()?;
-        let count = stores.len().max(COPIES) as u64;
-        let least =
-            stores.into_values().filter_map(|store| Some(store.status.ok()?.free_bytes)).min()?;
-        Some(least / COPIES as u64 * count)
     }
 }

@@ -1,0 +1,287 @@
+//! Collecting the cluster's commits behind a cursor that the cluster stores: from its spool, or else from its logs.
+//!
+//! The process keeps nothing that another could not find again. `server/src/spool/mod.rs` has the invariant.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidepool_base::{Epoch, Timestamp};
+use tidepool_server::{
+    Amendment, Cursor, Fingerprint, Logs, Mark, Operator, Spool, Terms, take_sightings,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::archive::{Segment, aside};
+use crate::commits::{Census, Holds, Reading, SeriesTag, keep_only_commits};
+use crate::history::Notes;
+use crate::patience::Patience;
+use crate::target::Target;
+use crate::{Error, moments};
+
+const BEAT_INTERVAL: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(200);
+/// A process that has given no sign of life for this long is replaced. That is safe even if it is only slow.
+const SILENCE: Duration = Duration::from_secs(3);
+const SILENCE_OF_THE_LIVING: Duration = Duration::from_secs(6);
+/// So is one that stores nothing, since another may have a better way to the place.
+const STANDSTILL: Duration = Duration::from_secs(120);
+/// Half of what `accept-loss` makes the epochs leap. The logs may then lack what the pages have.
+const LEAST_LEAP: u32 = 2048;
+
+/// A process's right to move a cursor.
+#[derive(Clone, Copy)]
+pub(crate) struct Seat<'a> {
+    operator: &'a Operator,
+    tag: u32,
+    runner: u64,
+}
+
+impl Seat<'_> {
+    async fn amend(&self, amendment: Amendment) -> Result<Spool, Error> {
+        let (is_accepted, spool) = self.operator.amend_spool(amendment).await?;
+        match spool.cursors.get(&self.tag) {
+            _ if is_accepted => Ok(spool),
+            Some(Cursor { gap: Some(why), .. }) => {
+                tracing::error!(
+                    "the cluster has given up commits that the place lacks, because {why}"
+                );
+                Err(Error::Gap)
+            }
+            Some(cursor) if cursor.runner != Some(self.runner) => Err(Error::Replaced),
+            _ => Err(Error::Gap),
+        }
+    }
+
+    async fn advance(&self, stored: Timestamp) -> Result<Spool, Error> {
+        self.amend(Amendment::Advance { tag: self.tag, runner: self.runner, stored }).await
+    }
+
+    /// Runs for ever, also while the place or a large segment holds the process up.
+    pub async fn keep_beating(&self, stored: impl Fn() -> Timestamp) {
+        loop {
+            sleep(BEAT_INTERVAL).await;
+            self.advance(stored()).await.ok();
+        }
+    }
+
+    /// Spares the next process the wait.
+    pub async fn leave(&self, stored: Timestamp) {
+        if self.advance(stored).await.is_ok() {
+            self.amend(Amendment::Leave { tag: self.tag, runner: self.runner }).await.ok();
+        }
+    }
+
+    pub async fn end(&self) {
+        self.amend(Amendment::End { tag: self.tag, beats: None }).await.ok();
+    }
+
+    async fn give_up(&self, why: &str) -> Error {
+        tracing::error!("the series can't go on, because {why}");
+        let amendment = Amendment::Break { tag: self.tag, why: why.into() };
+        self.operator.amend_spool(amendment).await.map_or_else(Error::Cluster, |_| Error::Gap)
+    }
+}
+
+/// Returns once no other process seems to ship for those cursors. Says whether it has seen one at work.
+pub(crate) async fn await_turn(
+    source: &Target,
+    is_rival: impl Fn(u32, &Cursor) -> bool,
+    stop: &Cell<bool>,
+) -> Result<bool, Error> {
+    let (mut last, mut is_spare) = (None::<(u64, Option<Timestamp>)>, false);
+    let (mut beaten, mut moved) = (Instant::now(), Instant::now());
+    loop {
+        let began = Instant::now();
+        let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
+        // While the cluster does not answer, no one can give a sign of life.
+        beaten += began.elapsed();
+        let rivals = spool.unbroken().filter(|(tag, it)| it.runner.is_some() && is_rival(*tag, it));
+        let rivals = Vec::from_iter(rivals.map(|it| it.1));
+        let now = (rivals.iter().map(|it| it.beats).sum(), rivals.iter().map(|it| it.stored).max());
+        if let Some((beats, stored)) = last.replace(now).filter(|it| *it != now) {
+            if beats != now.0 && !std::mem::replace(&mut is_spare, true) {
+                tracing::info!(
+                    "another backup is writing to this place, so this one waits as a spare"
+                );
+            }
+            beaten = Instant::now();
+            moved = if stored == now.1 { moved } else { beaten };
+        }
+        let silence = if is_spare { SILENCE_OF_THE_LIVING } else { SILENCE };
+        if rivals.is_empty()
+            || beaten.elapsed() > silence
+            || moved.elapsed() > STANDSTILL
+            || is_spare && stop.get()
+        {
+            return Ok(is_spare);
+        }
+        sleep(POLL).await;
+    }
+}
+
+pub(crate) struct Shipper<'a> {
+    pub seat: Seat<'a>,
+    /// Of the last segment.
+    token: Option<u64>,
+    pub archived: Timestamp,
+    /// Whatever was acknowledged before this is at or below `archived`.
+    time: jiff::Timestamp,
+    census: Option<(Instant, Census)>,
+    /// Of the cluster's stores, as of some epoch.
+    stores: (Epoch, Vec<Fingerprint>),
+}
+
+impl<'a> Shipper<'a> {
+    /// A new series, which takes the place of those `replaced`.
+    pub async fn begin(
+        source: &'a Target,
+        terms: Terms,
+        replaced: Vec<u32>,
+    ) -> Result<Shipper<'a>, Error> {
+        let (operator, tag, runner) = (&*source.operator, rand::random(), rand::random());
+        let (seat, begin) =
+            (Seat { operator, tag, runner }, Amendment::Begin { tag, runner, terms, replaced });
+        let time = jiff::Timestamp::now();
+        if !source
+            .patience
+            .persist(async || Ok(operator.amend_spool(begin.clone()).await?.0))
+            .await?
+        {
+            return Err(Error::Replaced);
+        }
+        let spool = source.patience.persist(async || seat.advance(Timestamp::ZERO).await).await?;
+        let archived = spool.cursors[&tag].stored;
+        Ok(Shipper { seat, token: None, archived, time, census: None, stores: Default::default() })
+    }
+
+    /// `None` unless this cluster has made the series' last segment, and kept all commits since.
+    pub async fn resume(
+        source: &'a Target,
+        terms: Terms,
+        holds: &Holds,
+        end: &Segment,
+    ) -> Result<Option<Shipper<'a>>, Error> {
+        let (operator, runner, token) = (&*source.operator, rand::random(), holds.token());
+        let SeriesTag(tag) = SeriesTag::of(token);
+        let take = Amendment::Take { tag, runner, terms, token, stored: end.through };
+        let taking = async || Ok(operator.amend_spool(take.clone()).await?.0);
+        Ok(source.patience.persist(taking).await?.then(|| Shipper {
+            seat: Seat { operator, tag, runner },
+            token: Some(token),
+            archived: end.through,
+            time: end.time,
+            census: None,
+            stores: (end.through.epoch(), end.fingerprints.clone()),
+        }))
+    }
+
+    pub fn tag(&self) -> SeriesTag {
+        SeriesTag(self.seat.tag)
+    }
+
+    /// The caller must have stored the last.
+    pub async fn next_segment(
+        &mut self,
+        notes: &Notes<'_>,
+        patience: &Patience,
+    ) -> Result<(Segment, Reading), Error> {
+        loop {
+            if let Some(read) = patience.persist(async || self.read_segment(notes).await).await? {
+                return Ok(read);
+            }
+        }
+    }
+
+    /// `None` if the logs went into the spool as they were read.
+    async fn read_segment(
+        &mut self,
+        notes: &Notes<'_>,
+    ) -> Result<Option<(Segment, Reading)>, Error> {
+        let (seat @ Seat { operator, tag, runner }, after) = (self.seat, self.archived);
+        let spool = seat.advance(after).await?;
+        let census = Census::refresh(&mut self.census, operator).await?;
+        let asked = jiff::Timestamp::now();
+        let Mark { through: present, view, newest_incarnation } = operator.mark().await?;
+        let until = jiff::Timestamp::now();
+        self.check_past(present.epoch()).await?;
+
+        let is_spooled = after < spool.through;
+        let (logs, through) = match is_spooled {
+            true => match spool.read(operator, after).await? {
+                Some(read) => read,
+                None => {
+                    // Its reels may have been dropped for another process, or at the budget.
+                    seat.advance(after).await?;
+                    return Err(seat.give_up("the spool is damaged").await);
+                }
+            },
+            false => {
+                let logs = Logs::read(operator, &view, after, present).await?;
+                let through = logs.through();
+                (vec![logs], through)
+            }
+        };
+        let (token, log_bytes) =
+            (Holds::new_token(self.tag()), logs.iter().map(Logs::size_bytes).sum());
+        let spool = seat
+            .amend(Amendment::Pledge { tag, runner, previous: self.token, token, through })
+            .await?;
+        if !is_spooled && spool.through > after {
+            return Ok(None);
+        }
+
+        let merging = move || {
+            let mut parts = logs.into_iter().map(Logs::merge);
+            let first = parts.next().unwrap_or(Ok(Vec::new()))?;
+            parts.try_fold(first, |mut all, part| part.map(|it| all.extend(it)).map(|()| all))
+        };
+        let mut writes = aside(merging).await?;
+        let moments = Vec::from_iter(
+            take_sightings(&mut writes).into_iter().filter_map(moments::of_sighting),
+        );
+        if keep_only_commits(&mut writes).is_err() {
+            return Err(seat.give_up("the cluster is being restored").await);
+        }
+        // If the cluster has died just now, the segment is as good as unread, and must not stand in the way of its next series.
+        if !notes.cover(&writes).await {
+            seat.advance(after).await?;
+            notes.owe(&writes);
+        }
+
+        let has_caught_up = !is_spooled && through == present;
+        self.time = match has_caught_up {
+            true => asked,
+            false => moments.iter().map(|it| it.asked.min(asked)).fold(self.time, Ord::max),
+        };
+        (self.token, self.archived) = (Some(token), through);
+        let segment = Segment {
+            after,
+            through,
+            time: self.time,
+            until,
+            holds: Some(Holds::pledged(token)),
+            newest_incarnation,
+            moments,
+            writes,
+            note: notes.last(),
+            census: Some(census).filter(|it| it.after <= through),
+            ..Segment::default()
+        };
+        Ok(Some((segment, Reading { log_bytes, has_caught_up })))
+    }
+
+    /// A cursor outlasts a full stop, in which the cluster may have lost commits, or been replaced by a copy.
+    async fn check_past(&mut self, epoch: Epoch) -> Result<(), Error> {
+        if epoch.0 >= self.archived.epoch().0 + LEAST_LEAP {
+            return Err(self.seat.give_up("the cluster has accepted a loss").await);
+        } else if epoch != self.stores.0 {
+            let present = self.seat.operator.fingerprints().await;
+            if Fingerprint::are_copies(&present, &self.stores.1) {
+                return Err(Error::Gap);
+            } else if !present.is_empty() {
+                self.stores = (epoch, present);
+            }
+        }
+        Ok(())
+    }
+}
