@@ -177,7 +177,7 @@ class Faults:
             "operator": ("", lambda: self.notes.append(neighbours.time_operator(self.trial, int(target)))),
             "flood": ("", lambda: self.flood(int(target), int(event.argument))),
             "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed)),
-            "backup": ("backup complete", lambda: self.back_up(target == "follow")),
+            "backup": ("backup complete", lambda: self.back_up(target != "once", leaves=target == "away")),
             "follow": ("", lambda: self.notes.append(self.follow(target))),
             "add": ("stores added", self.add_stores),
             "time": ("", self.time_copies),
@@ -279,7 +279,7 @@ class Faults:
                 with suppress(OSError), path.open() as file:
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
-    def back_up(self, follows: bool) -> str:
+    def back_up(self, follows: bool, leaves: bool = False) -> str:
         archive = tempfile.mkdtemp(dir=self.trial.scratch)
         command = [str(self.cluster.program), "backup", f"--dir={self.cluster.folder}", f"--to={archive}"]
         backup = subprocess.Popen(
@@ -289,6 +289,8 @@ class Faults:
         self.cluster.strangers.append(("backup", backup))
         if not (backup.stdout and backup.stdout.readline()):  # which says that it is complete
             raise BenchmarkError("the backup failed")
+        if leaves:
+            backup.terminate()
         return archive
 
     def follow(self, what: str) -> str:
