@@ -49,9 +49,11 @@ async fn add_batch(process: &Process) -> Result<(), Failure> {
     let logs = Logs::read(&operator, &view, after, through).await?;
     let (through, previous) = (logs.through(), spool.last_batch());
     let (records, has_only_ticks) = logs.into_records();
-    // Of an idle time only the first and the last ticks matter, and the next batch has the last.
+    // Of an idle time only the first and the last ticks matter. The last so far is left in the logs.
     let was_idle = std::mem::replace(&mut *process.was_spool_idle.lock(), has_only_ticks);
     if records.is_empty() || has_only_ticks && was_idle {
+        let ticks = Logs::of(records.into(), after, through).merge()?;
+        let through = ticks.last().map_or(through, |it| it.0.previous());
         return amend(Amendment::Publish { after, through, previous: None }, Vec::new()).await;
     }
 

@@ -39,8 +39,7 @@ impl Scribe {
             }
             if fresh >= SIGHTINGS_PER_TICK || fresh > 0 && !is_wanted {
                 let kept =
-                    if self.tick(sightings.clone()).await.is_ok() { 1 } else { MOST_SIGHTINGS };
-                // Each repeats the last one's end, since the ticks of an idle time are not spooled.
+                    if self.tick(sightings.clone()).await.is_ok() { 0 } else { MOST_SIGHTINGS };
                 sightings.drain(..sightings.len().saturating_sub(kept));
                 fresh = 0;
             }

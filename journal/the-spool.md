@@ -1,0 +1,42 @@
+# Keeping commits for a backup that is away
+
+**The problem.** A backup held the logs through the nodes' memory, for 30 s. A longer absence, or a full stop, ended its series, and all rows were read again: hours without a restorable
+moment at 3 TB. The proofs that it had missed nothing (witnesses, heirs, bookmarks, a second holder for the backlog) have had more bugs than any other part.
+
+## Options
+
+| Option | Bytes logged while the backup keeps up | |
+|---|---|---|
+| Store the holds, and keep the logs | none | A peak hour is 58 GB of log, and each recovery reads former members' logs whole. Weighed on paper. |
+| The cluster always commits finished segments, and a stateless process ships them | half as many again | The scribe must merge, at 4 to 9 µs a transfer, so it needs a pool of threads. Every cluster with a backup pays all the time. Weighed on paper. |
+| **Store a cursor, and copy the logs only when it stands still** | three small commits a second, and five ticks | Two sources for a segment. But both give log records, so all that follows is shared. |
+
+The third keeps the archive's format, so old archives, restores and standbys are untouched. The scribe neither merges nor sorts: it drops its own records, and compresses the rest.
+
+A numbered chain with timelines was the plan for telling clones apart. A random token for each segment does that part: it is committed before the segment is stored, and a process goes on only from a
+token that its cluster has. Notes, fingerprints and claims still decide who may begin a new series.
+
+## Time of day
+
+Commits carry none, and an absent backup notes no moments. So the scribe commits its own, in *ticks*, also while the backup runs: both may die at once. The manual promises the clock of the backup's machine,
+so a node's moments are used only in holes. An idle cluster would spool about 100 MB of ticks a day, so those are left out, and a time between two moments with the same rows is restored as either.
+
+**Wrong guesses.** That the last tick before a stop would come after the last commit: a node stops within 20 ms, so it now ticks once more. And that the tick after an idle time could bring that time's
+last moment: a stop just after the first commit loses that tick, and the whole idle time with it. So the scribe leaves the last idle tick in the logs.
+
+## The model
+
+`testing/models/src/spool.rs` has kills, a spare, full stops, a scribe that was replaced, and a clone at a second site. It found no fault in the design, and fails without each of seven safeguards.
+It was written beside the code, not before it. The simulator checks only the floor: batches and shipping are tested with real processes.
+
+## What is left
+
+- **Turn it on,** and delete `commits.rs`, the backlog, `Holds`, `holds.rs` and `bookmarks.rs`. Tests that make a gap by a full stop, or that wait for empty logs beside a backup, need another way first: `backup --retire` makes a gap.
+  The known issue of a time during a full stop then goes too.
+- After a power cut under load, the last fifth of a second has no ticks, so a time during the outage is refused. The state is there, under the time of the restart.
+- A backup that is far behind merges on one thread, so it catches up no faster than it can follow.
+- `promote` can't tell that the site was lost while its backup was still emptying the spool. The times that it prints show it.
+- `accept-loss` ends a series only if the epochs leap. Giving up stores that don't vote makes no leap.
+- **The switchover.** A step-down closes the epoch to writes, and waits for the cursor as a stopping node does. `Handover` and `Takeover` can be segments, since the next number admits one writer. The second site then
+  needs a cursor of its own that names the first's last token, and the checks of a place must admit a paired cluster's id.
+- **The standby's lanes,** and slots that come along, are as they were.
