@@ -83,6 +83,7 @@ impl Output {
 
     pub fn start_statement(&self) {
         self.statement_start.set(self.unsent_bytes());
+        self.socket.confirmation.get().inspect(|it| it.note_work());
     }
 
     pub fn keep_warm(&self) {
@@ -184,8 +185,8 @@ impl Output {
         }
     }
 
-    /// The one way to the socket. If it fails, the output is dropped and the connection must end.
-    async fn take_unsent(&self) -> Result<Vec<u8>> {
+    /// Waits until what is unsent may go. If it fails, that is dropped, and the connection must end.
+    pub async fn confirm(&self) -> Result<()> {
         if let Some(confirmation) = self.socket.confirmation.get()
             && !confirmation.lets_pass(&self.buffer.borrow())
             && let Err(cause) = confirmation.wait().await
@@ -193,6 +194,12 @@ impl Output {
             self.statement_start.set(0);
             return Err(withdrawal(&self.buffer.take(), cause));
         }
+        Ok(())
+    }
+
+    /// The one way to the socket.
+    async fn take_unsent(&self) -> Result<Vec<u8>> {
+        self.confirm().await?;
         self.statement_start.set(0);
         self.has_notice.set(false);
         let (backlog, buffer) = (self.backlog.take(), self.buffer.take());

@@ -37,6 +37,11 @@ impl Confirmation {
         self.unconfirmed.set(Some(Arrivals { first, last }));
     }
 
+    /// More output is about to be made of the input so far.
+    pub fn note_work(&self) {
+        self.is_answered.set(false);
+    }
+
     /// Whether whole messages may go without [`Self::wait`].
     pub fn lets_pass(&self, output: &[u8]) -> bool {
         let is_harmless = |message| is_refusal(message) || is_formality(message);
@@ -68,11 +73,6 @@ pub fn withdrawal(output: &[u8], cause: EngineError) -> SqlError {
     });
     error.engine = Some(EngineError::Terminated);
     error
-}
-
-/// For an error of sending. After any other, the client can be told nothing.
-pub fn is_withdrawal(error: &SqlError) -> bool {
-    [SqlState::CANNOT_CONNECT_NOW, SqlState::TRANSACTION_RESOLUTION_UNKNOWN].contains(&error.state)
 }
 
 type Message<'a> = (u8, &'a [u8]);

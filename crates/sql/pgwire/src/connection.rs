@@ -22,7 +22,6 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::Server;
 use crate::backend::{Output, Signal, lost};
-use crate::confirmation::is_withdrawal;
 use crate::frontend::{self, Arguments, Message, Sequel, Target};
 use crate::holder::Holder;
 use crate::server::SHUTTING_DOWN;
@@ -276,17 +275,18 @@ impl<'a> Connection<'a> {
             }
         };
         self.owes_output = false;
-        // A client that doesn't take its last answer is as idle as one that has.
         if let Some(confirmation) = self.output.socket.confirmation.get() {
             confirmation.has_advisory_locks.set(self.session.has_advisory_locks());
         }
+        self.output.confirm().await?;
+        // A client that doesn't take its last answer is as idle as one that has.
         let sending = self.output.send_answers(verified);
         let idle_limit = self.session.idle_limit().filter(|_| self.is_ready);
         let sent = match idle_limit.into_iter().chain(self.session.time_left()).min() {
             Some(limit) => Box::pin(timeout(limit, sending)).await.map_err(|_| None)?,
             None => sending.await,
         };
-        sent.map(|()| true).map_err(|error| is_withdrawal(&error).then_some(error))
+        sent.map(|()| true).map_err(|_| None)
     }
 
     /// Reports an error, or else goes back to the rerun point and returns true.

@@ -5,6 +5,7 @@
 //! that claims a lock it doesn't hold, or a read at a released snapshot, is a panic.
 
 mod commit;
+mod confirmations;
 mod locks;
 
 use std::cell::RefCell;
@@ -49,6 +50,7 @@ struct Database {
     fails_next_predecessor: bool,
     is_crowded: bool,
     are_disks_full: bool,
+    confirmations: confirmations::Confirmations,
     recovers_after_commit: bool,
 }
 
@@ -163,6 +165,18 @@ impl Engine for MemoryEngine {
             true => Err(EngineError::Recovery),
             false => Ok(()),
         }
+    }
+
+    fn now(&self) -> tidepool_base::Moment {
+        self.0.borrow_mut().confirmations.read_clock()
+    }
+
+    fn poll_confirmation(
+        &self,
+        arrivals: crate::Arrivals,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), EngineError>> {
+        self.0.borrow_mut().confirmations.poll(arrivals, context.waker())
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {

@@ -4,6 +4,7 @@ mod after_commits;
 mod beside_ddl;
 mod certificates;
 mod chains;
+mod confirmations;
 mod domain_parameters;
 mod drains;
 mod encodings;

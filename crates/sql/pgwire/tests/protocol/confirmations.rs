@@ -1,0 +1,73 @@
+//! No answer leaves until the node has proof that it was a member after the request came.
+
+use std::time::Duration;
+
+use tidepool_testbed::{RawClient, describe, eventually};
+use tidepool_txn::MemoryEngine;
+
+use crate::server::TestServer;
+
+fn unconfirmed(preparation: &str) -> (TestServer, RawClient) {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.query(&format!("CREATE TABLE t (id int PRIMARY KEY); {preparation}")).lines();
+    server.ask(MemoryEngine::hold_confirmations);
+    (server, client)
+}
+
+fn await_answer(server: &TestServer) {
+    eventually("an answer waits", || server.ask(MemoryEngine::is_confirmation_awaited));
+}
+
+#[test]
+fn what_cannot_be_confirmed_is_replaced_by_a_refusal_that_is_true() {
+    for (preparation, request, told) in [
+        ("", "SELECT FROM t", "FATAL 57P03"),
+        ("", "SELECT FROM missing", "FATAL 57P03"),
+        ("", "COPY t FROM STDIN", "FATAL 57P03"),
+        ("", "SELECT repeat('x', 1000) FROM generate_series(1, 1000)", "FATAL 57P03"),
+        (
+            "",
+            "DO $$ BEGIN RAISE NOTICE 'x'; PERFORM pg_sleep(0.01); EXCEPTION WHEN OTHERS THEN END $$",
+            "FATAL 57P03",
+        ),
+        ("SELECT pg_advisory_lock(1)", "BEGIN", "FATAL 57P03"),
+        ("", "BEGIN; INSERT INTO t VALUES (1); COMMIT; SELECT FROM t", "FATAL 08007"),
+    ] {
+        let (server, mut client) = unconfirmed(preparation);
+        client.query(request).send();
+        await_answer(&server);
+        server.ask(|it| it.release_confirmations(true));
+        assert_eq!(client.lines(), [told], "{request}");
+    }
+}
+
+#[test]
+fn a_begin_and_a_rollback_need_no_confirmation() {
+    let (_server, mut client) = unconfirmed("");
+    assert_eq!(client.query("BEGIN").lines(), ["BEGIN"]);
+    assert_eq!(client.extended("ROLLBACK").sync().lines(), ["ROLLBACK"]);
+}
+
+#[test]
+fn the_wait_does_not_count_as_the_clients_idleness() {
+    let (server, mut client) = unconfirmed("BEGIN");
+    client.query("SET idle_in_transaction_session_timeout = 10; SELECT 1").send();
+    await_answer(&server);
+    assert!(client.is_silent_for(Duration::from_millis(100)));
+    server.ask(|it| it.release_confirmations(false));
+    assert_eq!(client.lines(), ["SET", "(1)", "SELECT 1"]);
+}
+
+/// The rows were read before the eviction, and the Sync that asks for them comes after the node has joined again.
+#[test]
+fn later_input_does_not_vouch_for_what_was_made_of_earlier() {
+    let (server, mut client) = unconfirmed("");
+    let before = server.ask(MemoryEngine::requests);
+    client.extended("BEGIN").sync().extended("SELECT count(*) FROM t");
+    assert_eq!(client.lines(), ["BEGIN"]);
+    eventually("it has read", || server.ask(MemoryEngine::requests) > before);
+    server.ask(|it| it.release_confirmations(true));
+    let answers = client.sync().exchange();
+    assert_eq!(Vec::from_iter(answers.iter().filter_map(describe)), ["FATAL 57P03"]);
+}
