@@ -18,6 +18,7 @@ from . import followers, links, neighbours, processes
 from .cases import BenchmarkError, Case
 from .costs import Meter
 from .servers import Tidepool
+from .storm import storm
 from .trial import Trial
 
 Process = dict[str, Any]
@@ -25,7 +26,7 @@ Process = dict[str, Any]
 SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
 OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
-OF_NEIGHBOURS = ["login", "operator", "flood", "hog"]
+OF_NEIGHBOURS = ["login", "storm", "operator", "flood", "hog"]
 ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget", "time"]
 COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
 # What must follow these actions, as a pattern and as an example. The others take only a target.
@@ -37,6 +38,7 @@ FORMS = {
     "crashloop": (rf"[\w+]+:{DUTY_CYCLE}", "node1:500/3000"),
     "hog": (rf"cores:{DUTY_CYCLE}", "cores:20/60"),
     "login": (rf"{COUNT}(:tls)?", "5000:tls"),
+    "storm": (rf"{COUNT}:{COUNT}", "2000:10"),
     "operator": (COUNT, "6"),
     "flood": (rf"{COUNT}:{COUNT}", "3000:10"),
 }
@@ -174,6 +176,7 @@ class Faults:
             "churn": ("", self.churn),
             "forget": ("", self.forget_pages),
             "login": (f"{target} logins", lambda: neighbours.log_in(self.trial, int(target), bool(event.argument))),
+            "storm": ("", lambda: self.notes.append(storm(self.trial, int(target), int(event.argument)))),
             "operator": ("", lambda: self.notes.append(neighbours.time_operator(self.trial, int(target)))),
             "flood": ("", lambda: self.flood(int(target), int(event.argument))),
             "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed)),
