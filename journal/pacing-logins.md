@@ -15,6 +15,12 @@ kept one up. And it knew no difference between logins, so the places that are ke
 | Logins a second, 3 to 7 s after a load has ended | 28 | 599 | Pace |
 | A superuser's login, beside 97 busy connections and 2,000 that keep trying | 12 to 19 s, or a timeout | 29 to 55 ms | Order |
 
+The benchmark `operator-in-a-storm` has TLS, and a thread that is saturated. The operator's slowest psql took 8.0 s before, and 0.1 to 0.5 s in four runs after.
+
+**A wrong guess** was that the pace is the only limit. A saturated thread gives logins less than the door lets through once their 8 s are up, so a queue grows there. Each step of a login went to its end,
+and all finished late together. A login that has begun now goes first. At about the same load, 127 logins a second finished within the storm's 15 s, against 75. Those are single, noisy runs of a build with assertions;
+the last release's optimized build finished 186, and the two were not compared like for like.
+
 | Not chosen | Why |
 |---|---|
 | Ending the old throttle when the node is calm | It mends the first row, but holds a node that is a tenth busy to 28 a second |

@@ -24,6 +24,8 @@ enum Task {
 }
 
 const TASKS: usize = Task::LongRequest as usize + 1;
+/// More than a login takes, unless its client sends a byte at a time.
+const LOGIN_STEPS: u32 = 32;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Turn {
@@ -42,6 +44,7 @@ pub(super) struct Sharer {
     /// Once it has logged in.
     pub interrupt: OnceCell<Arc<Interrupt>>,
     pub goes_ahead: bool,
+    pub login_steps: Cell<u32>,
 }
 
 impl Sharer {
@@ -68,7 +71,13 @@ impl Background {
 
     pub fn join(&mut self, sharer: Rc<Sharer>, waker: Waker) {
         sharer.turn.set(Turn::Awaited);
-        self.queues[sharer.task() as usize].push_back((sharer, waker));
+        let queue = &mut self.queues[sharer.task() as usize];
+        // If each step went to the end of a storm's queue, all its logins would time out half done.
+        let is_under_way = (1..LOGIN_STEPS).contains(&sharer.login_steps.get());
+        match sharer.task() == Task::Login && is_under_way {
+            true => queue.push_front((sharer, waker)),
+            false => queue.push_back((sharer, waker)),
+        }
     }
 
     pub fn give_turn(&mut self) {
@@ -130,5 +139,19 @@ mod tests {
         let (storm, operator) = ([false; 300].map(&mut join), join(true));
         (0..2).for_each(|_| background.give_turn());
         assert!([&operator, &storm[0]].iter().all(|it| it.turn.get() == Turn::Given));
+    }
+
+    #[test]
+    fn a_login_that_has_begun_is_finished_first_unless_it_drags_on() {
+        let mut background = Background::default();
+        let [new, begun, dragging] = [0, 1, LOGIN_STEPS].map(|steps| {
+            let sharer = Rc::new(Sharer { login_steps: steps.into(), ..Sharer::default() });
+            background.join(sharer.clone(), Waker::noop().clone());
+            sharer
+        });
+        for next in [begun, new, dragging] {
+            background.give_turn();
+            assert!(next.turn.get() == Turn::Given);
+        }
     }
 }

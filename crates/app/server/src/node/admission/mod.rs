@@ -262,6 +262,7 @@ impl Seat {
         round.background += took;
         if is_login {
             state.login_cost.add(took);
+            self.sharer.login_steps.update(|steps| steps.saturating_add(1));
         }
         if state.has_time_for_background() {
             state.background.give_turn();
