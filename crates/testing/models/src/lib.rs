@@ -2,6 +2,7 @@
 //! with one safeguard at a time removed, and must then fail. See README.md.
 
 pub mod chains;
+pub mod confirmations;
 pub mod ghosts;
 pub mod guesses;
 pub mod handover;

@@ -4,8 +4,8 @@ mod common;
 
 use common::expect_violation;
 use tidepool_models::{
-    chains, ghosts, guesses, handover, healing, inheritance, intents, leases, refute, retiring,
-    sealing, spool, standing_in, verify, voters, witnesses,
+    chains, confirmations, ghosts, guesses, handover, healing, inheritance, intents, leases,
+    refute, retiring, sealing, spool, standing_in, verify, voters, witnesses,
 };
 
 fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
@@ -154,6 +154,15 @@ fn leases_need_each_safeguard() {
         (NameTheIncarnation, Restart),
     ] {
         expect_violation(safeguard, refute(leases::Leases { upheaval, without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn confirmations_are_safe_and_need_each_safeguard() {
+    use confirmations::{Confirmations, Safeguard::*};
+    println!("confirmations: {} states", verify(Confirmations { without: None }));
+    for safeguard in [LaterQuestion, PeersLease, PeersView, AnotherMachine, Seal, SameLife] {
+        expect_violation(safeguard, refute(Confirmations { without: Some(safeguard) }));
     }
 }
 

@@ -89,7 +89,7 @@ impl Confirmations {
     }
 
     pub(crate) fn has_lease(&self, now: Moment) -> bool {
-        now.as_nanos() < self.lease_until.load(SeqCst) || planted!(guarantor_needs_no_lease)
+        now.as_nanos() < self.lease_until.load(SeqCst)
     }
 
     /// Whether the word of a peer on that machine counts.

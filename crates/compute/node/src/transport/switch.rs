@@ -561,6 +561,21 @@ mod tests {
     }
 
     #[test]
+    fn only_a_peer_that_has_a_lease_and_is_trusted_confirms() {
+        let is_confirmed = |has_lease: bool, is_trusted| {
+            let (shards, now) = (shards(), NOW + Duration::from_millis(1));
+            let (asker, peer) = (&shards[0], &shards[3]);
+            asker.switch.confirmations.note_voters(is_trusted);
+            peer.switch.confirmations.extend_lease(now + Duration::from_millis(has_lease.into()));
+            deliver(frames(asker, now), peer, now);
+            deliver(frames(peer, now), asker, now);
+            asker.switch.confirmations.confirmed() == now
+        };
+        assert!(is_confirmed(true, true));
+        assert!(!is_confirmed(false, true) && !is_confirmed(true, false));
+    }
+
+    #[test]
     fn a_node_that_has_quit_neither_sends_nor_takes_anything() {
         let mut shards = shards();
         shards[0].switch.quit(NODES[0]);
