@@ -122,6 +122,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [When a thread rests and relays](crowded-threads.md)
 - [What the runtime costs an interactive transfer](choppy-threads.md)
 - [Shedding overload at the door](overload.md)
+- [Admitting by the local queue](admitting-by-the-local-queue.md)
 - [Pacing logins by what they take now](pacing-logins.md)
 - [The tail of payday](payday-tail.md)
 - [Payday with 30 million accounts](payday-at-full-size.md)

@@ -80,6 +80,10 @@ shortcuts! {
     Relay = relay, ON, Live;
     /// Threads that are short of cores rest between rounds, and write less often.
     Rests = rests, ON, Live;
+    /// Admission lowers a thread's limit only if transactions wait long at that thread itself. In a model that keeps it full at
+    /// round trips of 20 ms, where it slept for a quarter of the time. Turn it on once a benchmark has shown that light clients stay
+    /// quick beside a flood (journal/admitting-by-the-local-queue.md).
+    LocalQueues = local_queues, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.

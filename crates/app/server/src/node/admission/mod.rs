@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tidepool_base::{Moment, TransactionId, keep_warm};
+use tidepool_base::{Moment, Shortcut, TransactionId, keep_warm};
 use tidepool_net::now;
 use tidepool_pgwire::{Holder, Turnstile};
 use tidepool_txn::Interrupt;
@@ -153,6 +153,8 @@ impl Admission {
             return;
         }
         let strain = state.lately.review(elapsed, asleep - state.last_review.1);
+        state.queue.waiting_steps =
+            Shortcut::LocalQueues.is_on().then(|| state.lately.waiting_steps());
         state.last_review = (now, asleep);
         state.background.review();
         let long_waits = self.hub.core.lock().long_waits(now);
@@ -176,6 +178,11 @@ impl State {
 }
 
 impl Lately {
+    /// How many steps wait behind others at an average moment, by Little's law.
+    fn waiting_steps(&self) -> f64 {
+        self.time_ahead.div_duration_f64(self.elapsed)
+    }
+
     fn review(&mut self, elapsed: Duration, asleep: Duration) -> Strain {
         let Lately { steps, steps_ahead, time_ahead, .. } = *self;
         let (elapsed, asleep) = (self.elapsed + elapsed, self.asleep + asleep);

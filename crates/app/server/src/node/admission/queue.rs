@@ -16,6 +16,9 @@ const RESIDENCE: Duration = Duration::from_millis(30);
 const RESIDENCE_IN_A_FLOOD: Duration = Duration::from_millis(12);
 /// The same for so many reviews after a jam, since more transactions would only make the next.
 const RESIDENCE_AFTER_A_JAM: (Duration, u32) = (Duration::from_millis(15), 400);
+/// Each step that waits behind others stands for so many transactions that the thread holds up: it has also waited
+/// for its round, and its work waits at the shards.
+const HELD_UP_FOR_A_STEP: f64 = 8.0;
 /// The most of the transactions that those few begin, and how long one of theirs is remembered.
 const FEW: (f64, Duration) = (0.2, Duration::from_secs(2));
 const LEAST_LIMIT: f64 = 8.0;
@@ -145,6 +148,8 @@ pub(super) struct Queue {
     has_modest_until: Moment,
     /// Of all waiters together.
     pub waited: Duration,
+    /// How many steps of the running transactions wait behind others, at an average moment.
+    pub waiting_steps: Option<f64>,
 }
 
 impl Default for Queue {
@@ -164,6 +169,7 @@ impl Default for Queue {
             modest_share: 0.0,
             has_modest_until: Moment::ZERO,
             waited: Duration::ZERO,
+            waiting_steps: None,
         }
     }
 }
@@ -287,10 +293,16 @@ impl Queue {
             false => RESIDENCE,
         };
         let enough = (self.begun_a_second * residence.as_secs_f64()).max(LEAST_LIMIT);
+        // The limit moves by a share of the thread's own queue. Transactions that wait for others take none of its
+        // time, so to hold those back would only cut its rate, and steps that grew with them would make it swing.
+        let (excess, scale) = match self.waiting_steps {
+            Some(steps) => (running.min(HELD_UP_FOR_A_STEP * steps - enough), limit.min(enough)),
+            None => (running, limit),
+        };
         self.all.limit = enough.max(match strain {
-            Strain::Saturated => limit.min(running) * 0.95,
+            Strain::Saturated => limit.min(running) - 0.05 * excess,
             _ if self.has_room() => (limit + 1.0).min(BURST.max(2.0 * running)),
-            Strain::Busy => limit * 1.03 + 0.5,
+            Strain::Busy => limit + 0.03 * scale + 0.5,
             Strain::Light => limit * 1.5,
         });
     }

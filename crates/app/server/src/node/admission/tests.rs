@@ -1,7 +1,8 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
 use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
 use tidepool_txn::RowKey;
 
@@ -152,7 +153,6 @@ fn a_thread_that_a_report_keeps_busy_is_not_saturated() {
 /// curve. The more a thread runs, the longer each takes, and the longer it holds its row.
 #[test]
 fn threads_that_share_hot_rows_keep_them_busy_and_their_queues_short() {
-    use rand::{RngExt, SeedableRng};
     const STEP: Duration = Duration::from_micros(100);
     let id = |number: usize| TransactionId { node: Incarnation(1), number: number as u64 };
     let key = |row: usize| RowKey { tree: TreeId(1), key: (&[row as u8][..]).into() };
@@ -212,4 +212,70 @@ fn threads_that_share_hot_rows_keep_them_busy_and_their_queues_short() {
     let (rate, p90) = (waits.len() * 16 / 7, waits[waits.len() * 9 / 10]);
     // The best fixed limit would give about 31,500 a second.
     assert!(rate > 28_000 && p90 < Duration::from_millis(50), "{rate} a second, {p90:?}");
+}
+
+/// A thread of 3,000 greedy connections, in rounds of all the steps that are ready. A transaction is four steps, with a
+/// round trip after each. Gives the share of its capacity that it used, and how long a transaction then stayed.
+fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
+    const SECONDS: [u64; 2] = [4, 8];
+    let [from, until] = SECONDS.map(|it| Moment::ZERO + Duration::from_secs(it));
+    let (mut thread, mut lately) = (Thread::default(), Lately::default());
+    let crowd = thread.crowd(3000);
+    let (mut began, mut ready) = (vec![None; crowd.len()], BTreeSet::new());
+    let (mut last_review, mut asleep, mut stays) = (thread.now, Duration::ZERO, Vec::new());
+    let mut random = rand::rngs::SmallRng::seed_from_u64(1);
+    while thread.now < until {
+        for client in (0..crowd.len()).filter(|&it| !crowd[it].is_queued()) {
+            if began[client].is_none() {
+                began[client] = Some(thread.now);
+                ready.insert((thread.now, client, 4));
+            }
+        }
+        let start = thread.now;
+        let later = ready.split_off(&(start, usize::MAX, 0));
+        for (place, (_, client, left)) in
+            std::mem::replace(&mut ready, later).into_iter().enumerate()
+        {
+            lately.steps += 1.0;
+            lately.steps_ahead += place as f64;
+            lately.time_ahead += thread.now - start;
+            thread.now += step;
+            if left > 1 {
+                ready.insert((
+                    thread.now + round_trip.mul_f64(random.random_range(0.9..1.1)),
+                    client,
+                    left - 1,
+                ));
+                continue;
+            }
+            stays.extend(
+                began[client].take().filter(|_| thread.now >= from).map(|it| thread.now - it),
+            );
+            thread.turn_over(&crowd[client..=client]);
+        }
+        // It sleeps for the rest of a round that is short.
+        let next = thread.now.max(start + Duration::from_micros(700));
+        (asleep, thread.now) = (asleep + (next - thread.now), next);
+        let elapsed = thread.now - last_review;
+        if elapsed >= TICK {
+            let strain = lately.review(elapsed, std::mem::take(&mut asleep));
+            thread.queue.waiting_steps = Some(lately.waiting_steps());
+            thread.queue.review(thread.now, elapsed, strain, false);
+            last_review = thread.now;
+        }
+    }
+    let work = 4 * step * stays.len() as u32;
+    (work.div_duration_f64(until - from), stays.iter().sum::<Duration>() / stays.len() as u32)
+}
+
+#[test]
+fn a_thread_is_kept_full_at_long_round_trips_and_its_own_queue_short() {
+    for round_trip in [200, 5_000, 20_000, 30_000].map(Duration::from_micros) {
+        // The longer step is that of a thread which waits for its core half of the time.
+        for step in [25, 50].map(Duration::from_micros) {
+            let (used, stay) = use_of_a_thread(round_trip, step);
+            let is_short = stay < 3 * round_trip + Duration::from_millis(40);
+            assert!(used > 0.95 && is_short, "{round_trip:?}, {step:?}: {used:.2}, {stay:?}");
+        }
+    }
 }
