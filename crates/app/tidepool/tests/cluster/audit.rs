@@ -6,7 +6,7 @@ use tidepool_blackbox::{Campaign, Load, Plan, Shape, check, figures};
 use tidepool_testbed::Ports;
 
 fn audit(placement: &str, cache_mib: u32, journal_clients: usize, faults: &[Fault]) {
-    audit_beside(&Plan::default(), placement, cache_mib, journal_clients, faults);
+    audit_beside(&Plan::default(), placement, cache_mib, journal_clients, 0, faults);
 }
 
 fn audit_beside(
@@ -14,11 +14,18 @@ fn audit_beside(
     placement: &str,
     cache_mib: u32,
     journal_clients: usize,
+    retire_seconds: u16,
     faults: &[Fault],
 ) {
     let (ports, mut scratch) = (Ports::reserve(), tempfile::tempdir().unwrap());
     let small = Shape::new(crate::TIDEPOOL.as_ref(), &scratch.path().join("cluster"));
-    let shape = Shape { port: ports.first, placement: placement.to_owned(), cache_mib, ..small };
+    let shape = Shape {
+        port: ports.first,
+        placement: placement.to_owned(),
+        cache_mib,
+        retire_seconds,
+        ..small
+    };
     let load = Load {
         clients: 3,
         rate: 300,
@@ -48,6 +55,12 @@ fn nodes_die_pause_and_leave() {
 }
 
 #[test]
+fn nodes_serve_on_before_they_leave() {
+    let faults = [LeaveOldest, KillDuringLeave, LeaveAllNodes];
+    audit_beside(&Plan::default(), "adaptive", 64, 0, 5, &faults);
+}
+
+#[test]
 fn nodes_are_cut_off() {
     audit("pages", 1, 0, &[CutOldestFromAll, CutFromPeers, CutFromStores, CutIncoming]);
 }
@@ -66,5 +79,5 @@ fn the_sequencer_fails_under_chains_and_a_big_transaction() {
 #[test]
 fn the_change_feed_misses_nothing() {
     let faults = [LeaveOldest, KillInRecovery, CutFromPeers, KillEverything];
-    audit_beside(&Plan { feed: true, ..Plan::default() }, "adaptive", 1, 4, &faults);
+    audit_beside(&Plan { feed: true, ..Plan::default() }, "adaptive", 1, 4, 0, &faults);
 }

@@ -65,6 +65,9 @@ pub struct Shape {
     /// When nodes send by way of the oldest one: auto, always or never
     #[arg(long, default_value = "auto")]
     pub relay: String,
+    /// How long a leaving node serves on. With 0, a fault that follows a SIGTERM falls within the handover
+    #[arg(long, env = "TIDEPOOL_RETIRE_SECONDS", default_value_t = 0)]
+    pub retire_seconds: u16,
     /// Each store's memory for its index
     #[arg(long, default_value_t = 2048)]
     pub index_mib: u32,
@@ -97,6 +100,7 @@ impl Shape {
             cache_mib: 64,
             threads: 1,
             relay: "auto".into(),
+            retire_seconds: 0,
             index_mib: 2048,
             disk_mib: None,
             direct: false,
@@ -352,11 +356,7 @@ impl Cluster {
                 .args(["--advertise", &address(self.ports(member).relay)])
                 .args(["--placement", &shape.placement, "--threads", &shape.threads.to_string()])
                 .args(["--relay", &shape.relay])
-                // Faults are timed to fall within the handover that follows a SIGTERM.
-                .env(
-                    "TIDEPOOL_RETIRE_SECONDS",
-                    std::env::var("TIDEPOOL_RETIRE_SECONDS").unwrap_or("0".into()),
-                )
+                .env("TIDEPOOL_RETIRE_SECONDS", shape.retire_seconds.to_string())
                 .args(["--cache-mib", &shape.cache_mib.to_string()]),
         };
         if matches!(member, Member::Node(_) | Member::Store(_)) {
