@@ -11,7 +11,7 @@ moment at 3 TB. The proofs that it had missed nothing (witnesses, heirs, bookmar
 | The cluster always commits finished segments, and a stateless process ships them | half as many again | The scribe must merge, at 4 to 9 µs a transfer, so it needs a pool of threads. Every cluster with a backup pays all the time. Weighed on paper. |
 | **Store a cursor, and copy the logs only when it stands still** | three small commits a second, and five ticks | Two sources for a segment. But both give log records, so all that follows is shared. |
 
-The third keeps the archive's format, so old archives, restores and standbys are untouched. The scribe neither merges nor sorts: it drops its own records, and compresses the rest.
+The third keeps the archive's layout, so old archives, restores and standbys are untouched. A segment only says whether the backup was behind, so that a promotion can ask for consent. The scribe neither merges nor sorts: it drops its own records, and compresses the rest.
 
 A numbered chain with timelines was the plan for telling clones apart. A random token for each segment does that part: it is committed before the segment is stored, and a process goes on only from a
 token that its cluster has. Notes, fingerprints and claims still decide who may begin a new series.
@@ -35,7 +35,6 @@ It was written beside the code, not before it. The simulator checks only the flo
   The known issue of a time during a full stop then goes too.
 - After a power cut under load, the last fifth of a second has no ticks, so a time during the outage is refused. The state is there, under the time of the restart.
 - A backup that is far behind merges on one thread, so it catches up no faster than it can follow.
-- `promote` can't tell that the site was lost while its backup was still emptying the spool. The times that it prints show it.
 - `accept-loss` ends a series only if the epochs leap. Giving up stores that don't vote makes no leap.
 - **The switchover.** A step-down closes the epoch to writes, and waits for the cursor as a stopping node does. `Handover` and `Takeover` can be segments, since the next number admits one writer. The second site then
   needs a cursor of its own that names the first's last token, and the checks of a place must admit a paired cluster's id.

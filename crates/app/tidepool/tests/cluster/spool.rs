@@ -234,3 +234,34 @@ fn commits_that_fill_the_logs_go_on_and_are_all_kept() {
         rows(&mut shop.connect(0), state)
     );
 }
+
+#[test]
+fn a_site_that_is_lost_before_its_spool_is_empty_is_given_up_only_with_consent() {
+    let ((shop, archive), heir) = (shop("--nodes 1"), start("--nodes 1"));
+    let backup = followed(&shop, &archive);
+    drop(standing_by(&heir, &archive));
+    stop(backup);
+    let segments = || files(&files(&archive)[0].join("log"));
+    let before = segments().len();
+    eventually("commits are spooled", || shop.metric("tidepool_spool_bytes") > 0.0);
+    stop(followed(&shop, &archive));
+    segments()[before + 1..].iter().for_each(|it| std::fs::remove_file(it).unwrap());
+
+    for command in [&["restore", "--dry-run"][..], &["promote"]] {
+        let refusal = fail(heir.tidepool(command).arg("--from").arg(&archive));
+        assert!(refusal.contains("has not caught up"), "{refusal}");
+        succeed(heir.tidepool(command).args(["--accept-loss", "--from"]).arg(&archive));
+    }
+}
+
+#[test]
+fn two_backups_that_start_together_make_one_series() {
+    let (shop, archive) = shop("--nodes 1");
+    let mut both =
+        [(); 2].map(|()| Background::start(spooling(&shop, &["--follow"]).arg(&archive)));
+    let has_base = |series: &PathBuf| series.join("manifests").exists();
+    eventually("one has a base", || archive.exists() && files(&archive).iter().any(has_base));
+    wait_for_the_archive(&archive);
+    assert_is_unbroken(&archive);
+    assert!(!both.iter_mut().any(Background::has_ended));
+}

@@ -86,6 +86,8 @@ pub(crate) struct Segment {
     pub fingerprints: Vec<Fingerprint>,
     /// Earlier releases kept none.
     pub clock: Option<Clock>,
+    /// Whether the cluster had later commits when it was read.
+    pub is_behind: bool,
 }
 
 /// What the other series of a place need to know of a [`Segment`]. It can be read without the key.

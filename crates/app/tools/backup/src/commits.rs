@@ -282,6 +282,7 @@ impl<'a> Commits<'a> {
             census: Some(census).filter(|it| it.after <= through),
             fingerprints: Vec::new(),
             clock: None,
+            is_behind: !reading.has_caught_up,
         };
         Ok((segment, reading))
     }

@@ -18,9 +18,10 @@ use tidepool_net::Secret;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-/// The files of formats 3 to 6 are read too. They have no label, and their segments lack up to [`LATER_FIELDS`].
-const FORMAT: u8 = 7;
-const LATER_FIELDS: usize = 4;
+/// Earlier formats are read too. Their segments lack up to [`LATER_FIELDS`].
+const FORMAT: u8 = 8;
+const LATER_FIELDS: usize = 5;
+const FIRST_WITH_LABEL: u8 = 7;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
 const ENCRYPTED: u8 = 1;
@@ -99,14 +100,14 @@ pub(crate) struct Verified<'a> {
 pub(crate) fn verify<'a>(name: &str, file: &'a [u8]) -> Result<Verified<'a>, Error> {
     let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
     match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) {
-        Some([FORMAT, rest @ ..]) => {
+        Some([format @ FIRST_WITH_LABEL..=FORMAT, rest @ ..]) => {
             let parts = rest.split_first_chunk().and_then(|(length, rest)| {
                 rest.split_at_checked(u16::from_le_bytes(*length).into())
             });
             let short = || Error::Damaged { file: name.to_owned(), problem: "is cut short" };
-            parts.map(|(label, rest)| Verified { format: FORMAT, label, rest }).ok_or_else(short)
+            parts.map(|(label, rest)| Verified { format: *format, label, rest }).ok_or_else(short)
         }
-        Some([format @ OLDEST_FORMAT..FORMAT, rest @ ..]) => {
+        Some([format @ OLDEST_FORMAT..FIRST_WITH_LABEL, rest @ ..]) => {
             Ok(Verified { format: *format, label: &[], rest })
         }
         Some(&[found, ..]) => Err(Error::Format { file: name.to_owned(), found, expected: FORMAT }),

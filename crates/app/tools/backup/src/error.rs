@@ -151,6 +151,11 @@ pub enum Error {
          finish, or do without the later commits with --accept-loss"
     )]
     LaterCommits { series: String, time: jiff::Timestamp },
+    #[error(
+        "the cluster went on after {0:.3}, but its backup has not caught up. Let it, or do without the \
+         later commits with --accept-loss"
+    )]
+    Behind(jiff::Timestamp),
     #[error("this cluster has been promoted, and follows no archive any more")]
     Promoted,
     #[error(

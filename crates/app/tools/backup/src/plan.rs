@@ -88,7 +88,12 @@ impl Goal {
 
     /// Whoever has an archive expects the present. A single backup that was given up promises nothing.
     async fn expect_nothing_later(&self, archive: &Archive) -> Result<(), Error> {
-        let reach = survey::reach(&archive.series(self.series.clone()), self.through);
+        let series = archive.series(self.series.clone());
+        let end = series.segment_without_writes(self.last_segment).await?;
+        if end.is_behind && end.holds.is_some() {
+            return Err(Error::Behind(self.time));
+        }
+        let reach = survey::reach(&series, self.through);
         let is_later = |it: &Survey| !it.is_complete() && it.is_followed() && it.reach() > reach;
         match survey::all(archive).await?.into_iter().find(is_later) {
             Some(later) => Err(Error::LaterCommits { series: later.series.name, time: self.time }),

@@ -265,6 +265,7 @@ impl<'a> Shipper<'a> {
             writes,
             note: notes.last(),
             census: Some(census).filter(|it| it.after <= through),
+            is_behind: !has_caught_up,
             ..Segment::default()
         };
         Ok(Some((segment, Reading { log_bytes, has_caught_up })))

@@ -393,7 +393,12 @@ impl<'a> Follower<'a> {
                 later.series.name
             );
         }
-        Ok(())
+        let Position { next_segment, time, .. } = self.at.position;
+        match self.series.segment_without_writes(next_segment - 1).await {
+            Ok(last) if last.is_behind && !accepts_loss => Err(Error::Behind(time)),
+            Err(error) if !error.is_of_one_file() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     async fn finish_series(&mut self) -> Result<(), Error> {

@@ -125,7 +125,7 @@ pub(crate) async fn next<'a>(
     stop: &Cell<bool>,
 ) -> Result<Option<Start<'a>>, Error> {
     let Some(terms) = terms.filter(|it| it.is_followed) else {
-        return begin(source, archive, terms, None).await.map(Some);
+        return begin(source, archive, terms, Vec::new(), None).await.map(Some);
     };
     loop {
         let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
@@ -144,7 +144,10 @@ pub(crate) async fn next<'a>(
         if await_turn(source, is_rival, stop).await? && stop.get() {
             return Ok(None);
         }
-        match resume_or_begin(source, archive, terms).await {
+        // One that has begun since then is a rival, and not a leftover.
+        let mut replaced = cursors_of(source, Some(archive), terms).await?;
+        replaced.retain(|tag| spool.cursors.contains_key(tag));
+        match resume_or_begin(source, archive, terms, replaced).await {
             Err(Error::Replaced) => {}
             start => return start.map(Some),
         }
@@ -155,9 +158,10 @@ async fn resume_or_begin<'a>(
     source: &'a Target,
     archive: &Archive,
     terms: &Terms,
+    replaced: Vec<u32>,
 ) -> Result<Start<'a>, Error> {
     let Some(earlier) = Earlier::find(archive).await? else {
-        return begin(source, archive, Some(terms), None).await;
+        return begin(source, archive, Some(terms), replaced, None).await;
     };
     let (Earlier { series, end, holds, .. }, operator) = (&earlier, &source.operator);
     let spool = source.patience.persist(async || Ok(operator.spool().await?)).await?;
@@ -176,6 +180,7 @@ async fn resume_or_begin<'a>(
             let has_stayed =
                 |own: &Fingerprint| end.fingerprints.iter().any(|it| it.address == own.address);
             if (end.fingerprints.is_empty() || stores.is_empty() || stores.iter().any(has_stayed))
+                && !Fingerprint::are_copies(&stores, &end.fingerprints)
                 && earlier.may_grow().await?
             {
                 match Shipper::resume(source, terms.clone(), holds, end).await? {
@@ -199,7 +204,7 @@ async fn resume_or_begin<'a>(
             end.time
         );
     }
-    begin(source, archive, Some(terms), parting).await
+    begin(source, archive, Some(terms), replaced, parting).await
 }
 
 /// The tags of the followed cursors that are kept for a place.
@@ -223,13 +228,10 @@ async fn begin<'a>(
     source: &'a Target,
     archive: &Archive,
     terms: Option<&Terms>,
+    replaced: Vec<u32>,
     parting: Option<(&Series, Timestamp)>,
 ) -> Result<Start<'a>, Error> {
     let Target { operator, patience, .. } = source;
-    let replaced = match terms {
-        Some(terms) => cursors_of(source, Some(archive), terms).await?,
-        None => Vec::new(),
-    };
     let fingerprints = operator.fingerprints().await;
     check_history(source, archive, &fingerprints, parting).await?;
     let (tag, commits) = match terms {

@@ -80,6 +80,7 @@ async fn write(
             }),
             fingerprints: Vec::new(),
             clock: Some(clock),
+            is_behind: false,
         };
         series.write(&series.seal_segment(number, segment).await).await.unwrap();
         after = end.snapshot.0;

@@ -24,6 +24,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const TIDY_INTERVAL: Duration = Duration::from_millis(500);
 /// A backup that keeps up moves the floor every second, and nothing is then copied.
 const FIRST_BATCH_DELAY: Duration = Duration::from_secs(3);
+const OUTAGE: Duration = Duration::from_secs(2);
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a backup may be silent, or the stores without room, before that counts as lasting.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -74,7 +75,8 @@ pub(super) async fn amend(
 /// Runs for ever, on the first shard of every node.
 pub(super) async fn keep(process: Arc<Process>, engine: Rc<dyn Engine>) {
     let (spool, pressure, seen) = Default::default();
-    let scribe = Scribe { process, engine, spool, pressure, seen };
+    let scribe =
+        Scribe { process, engine, spool, pressure, looked: Cell::new(Instant::now()), seen };
     tokio::join!(
         scribe.keep_holding(),
         scribe.keep_filling(),
@@ -89,6 +91,7 @@ struct Scribe {
     /// As it was last read, while this node is the scribe.
     spool: RefCell<Option<Spool>>,
     pressure: Cell<Pressure>,
+    looked: Cell<Instant>,
     /// By cursor.
     seen: RefCell<BTreeMap<u32, Seen>>,
 }
@@ -123,15 +126,7 @@ impl Scribe {
             let role =
                 self.process.with_first_shard(|it| (it.is_feed_scribe(), it.spool_inquiry()));
             match role {
-                Some((true, Some((inquiry, pressure)))) => {
-                    // While the cluster can't answer, no backup can give a sign of life.
-                    if self.look(inquiry, pressure).await.is_err() {
-                        self.seen
-                            .borrow_mut()
-                            .values_mut()
-                            .for_each(|it| it.beats.1 = Instant::now());
-                    }
-                }
+                Some((true, Some((inquiry, pressure)))) => _ = self.look(inquiry, pressure).await,
                 Some((true, None)) if self.spool.borrow().as_ref().is_some_and(is_empty) => {}
                 // Gaps and spent reels need no floor.
                 Some((true, None)) => {
@@ -157,6 +152,10 @@ impl Scribe {
 
     fn adopt(&self, spool: Option<Spool>) {
         let (mut seen, mut gauges) = (self.seen.borrow_mut(), Gauges::default());
+        // While the cluster can't answer, no backup can give a sign of life.
+        if self.looked.replace(Instant::now()).elapsed() > OUTAGE {
+            seen.values_mut().for_each(|it| it.beats.1 = Instant::now());
+        }
         seen.retain(|tag, _| spool.as_ref().is_some_and(|it| it.cursors.contains_key(tag)));
         if let Some(spool) = &spool {
             gauges.bytes = spool.bytes_after(Timestamp::ZERO);
@@ -244,7 +243,7 @@ impl Scribe {
         for (&tag, cursor) in &spool.cursors {
             let is_silent =
                 self.seen.borrow().get(&tag).is_some_and(|it| it.beats.1.elapsed() > PATIENCE);
-            if cursor.lapses() && is_silent {
+            if cursor.lapses() && is_silent && self.looked.get().elapsed() < OUTAGE {
                 self.amend(Amendment::End { tag, beats: Some(cursor.beats) }).await?;
             } else if cursor.gap.is_none()
                 && spool.bytes_after(cursor.stored) > cursor.terms.budget_bytes
