@@ -1,6 +1,6 @@
 //! Letting a running backup store this node's last commits before the node stops.
 //!
-//! **Invariant:** a node that is told to stop ends only once each `backup --follow` that it has lately heard from has
+//! **Invariant:** a node that is told to stop ends only once each `backup --follow` that it knows of has
 //! stored every commit that its clients were told of, or else it logs why not. Whether other nodes stay makes no
 //! difference, since they may have been told to stop too.
 
@@ -11,15 +11,13 @@ use tidepool_base::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Process;
-use crate::{Cursor, Operator, Shipped};
+use crate::{Operator, Shipped, Spool};
 
 const POLL: Duration = Duration::from_millis(10);
 /// A backup that runs speaks several times a second.
 const SILENCE: Duration = Duration::from_secs(3);
 /// One that has been silent for this long is not even mentioned.
 const MEMORY: Duration = Duration::from_secs(600);
-/// How long a node that has just joined listens for a backup.
-const FIRST_WORD: Duration = Duration::from_secs(1);
 const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// `tidepool down` waits a little longer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -28,8 +26,6 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) struct Followers {
     by_place: BTreeMap<u32, (Shipped, Instant)>,
     is_waiting: bool,
-    /// When it first served.
-    pub joined: Option<Instant>,
 }
 
 impl Followers {
@@ -57,18 +53,14 @@ impl Process {
     pub(super) async fn await_backups(&self) {
         let began = Instant::now();
         let is_unheard = || self.followers.lock().by_place.is_empty();
-        let cursors = timeout(FIRST_WORD, self.followed_cursors()).await.unwrap_or_default();
+        let spool = timeout(SILENCE, self.operator().spool()).await.ok().and_then(Result::ok);
+        let Spool { cursors, held, .. } = spool.unwrap_or_default();
+        let cursors = Vec::from_iter(cursors.into_values().filter(|it| !it.lapses()));
         if !cursors.is_empty() {
-            timeout(FIRST_WORD, self.operator().tick()).await.ok();
+            timeout(SILENCE, self.operator().tick()).await.ok();
         }
-        let has_holds = self.ask_each(|it| !it.log_holders().is_empty()).contains(&true);
-        let joined = self.followers.lock().joined;
-        let until = match cursors.iter().any(|it| it.runner.is_some()) {
-            true => began + SILENCE,
-            false if has_holds => began + FIRST_WORD,
-            false => joined.map_or(began, |it| it + FIRST_WORD),
-        };
-        while is_unheard() && Instant::now() < until {
+        let may_run = !held.is_empty() || cursors.iter().any(|it| it.runner.is_some());
+        while may_run && is_unheard() && began.elapsed() < SILENCE {
             sleep(POLL).await;
         }
         let is_any_running = self.followers.lock().least_running().is_some();
@@ -91,7 +83,8 @@ impl Process {
             }
             sleep(POLL).await;
         }
-        if is_unheard() && !cursors.is_empty() || self.followers.lock().any_lacks(goal) {
+        if is_unheard() && (may_run || !cursors.is_empty()) || self.followers.lock().any_lacks(goal)
+        {
             tracing::warn!(
                 "the archive may lack the last commits, since its backup is not running"
             );
@@ -100,11 +93,6 @@ impl Process {
 
     pub(super) fn operator(&self) -> Operator {
         Operator::with_secret(self.options.cluster.clone(), self.secret.clone())
-    }
-
-    async fn followed_cursors(&self) -> Vec<Cursor> {
-        let cursors = self.operator().spool().await.unwrap_or_default().cursors.into_values();
-        cursors.filter(|it| !it.lapses()).collect()
     }
 
     /// At or above all that have been acknowledged.

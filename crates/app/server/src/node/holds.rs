@@ -10,7 +10,7 @@ use tidepool_base::{Incarnation, Moment};
 use tidepool_catalog::Errand;
 use tidepool_node::{HoldReport, Holds};
 use tidepool_txn::Engine;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Process;
 use crate::admin::ask_member;
@@ -29,7 +29,6 @@ pub(super) async fn inherit_at_each_join(process: Arc<Process>, engine: Rc<dyn E
         while is_open().await.is_none() {
             sleep(RETRY).await;
         }
-        process.followers.lock().joined.get_or_insert_with(Instant::now);
         let Some(me) = process.supervisor.lock().incarnation() else { continue };
         let members = process.view().members;
         let peers = members.iter().filter(|it| it.incarnation != me && !it.is_leaving());

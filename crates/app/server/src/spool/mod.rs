@@ -9,7 +9,7 @@
 
 mod batch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Timestamp, TreeId};
@@ -33,6 +33,8 @@ pub struct Spool {
     reels: Vec<Reel>,
     /// Those that no one needs or writes, until they are dropped.
     pub(crate) spent: Vec<TreeId>,
+    /// The places whose backup follows without a cursor, and has not left in good order. Nothing is kept for them, but a node that stops knows of them.
+    pub held: BTreeSet<u32>,
 }
 
 impl FeedRow for Spool {}
@@ -128,6 +130,10 @@ pub enum Amendment {
         previous: Option<(TreeId, Timestamp)>,
     },
     Forget(Vec<TreeId>),
+    Hold {
+        place: u32,
+        goes_on: bool,
+    },
 }
 
 impl Cursor {
@@ -235,6 +241,8 @@ impl Spool {
                 }
                 self.through = through;
             }
+            Amendment::Hold { place, goes_on: true } => _ = self.held.insert(place),
+            Amendment::Hold { place, goes_on: false } => _ = self.held.remove(&place),
             Amendment::Forget(trees) => self.spent.retain(|it| !trees.contains(it)),
         }
         let hindmost = self.hindmost().unwrap_or(Timestamp::MAX);
@@ -254,6 +262,7 @@ impl Spool {
             }
         }
         self.cursors.retain(|other, it| it.gap.is_none() || !replaced.contains(other));
+        self.held.retain(|&place| place != terms.place || !terms.is_followed);
         let (stored, pledges, runner) = (Timestamp::ZERO, Vec::new(), Some(runner));
         let cursor =
             Cursor { terms, stored, runner, beats: 0, pledges, is_in_doubt: true, gap: None };

@@ -71,3 +71,14 @@ fn a_stop_just_after_a_start_loses_nothing_in_silence() {
         assert_eq!(count(archive.path(), 1), ["1"]);
     }
 }
+
+#[test]
+fn a_backup_that_has_been_silent_since_the_start_is_not_forgotten() {
+    let (bank, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    let backup = followed(&bank, archive.path());
+    backup.pause();
+    bank.kill_all();
+    bank.up();
+    let complaint = bank.tidepool(&["down"]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&complaint).contains("may lack the last commits"));
+}

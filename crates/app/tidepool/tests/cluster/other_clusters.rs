@@ -293,6 +293,8 @@ fn a_clone_that_has_taken_the_place_is_restored_only_by_name() {
         let refusal = fail(heir.tidepool(command).arg("--from").arg(&archive));
         assert!(refusal.contains("may be of a clone") && refusal.contains(common), "{refusal}");
     }
+    let refusal = fail(start("--nodes 1").tidepool(&["standby", "--from"]).arg(&archive));
+    assert!(refusal.contains("may be of a clone"), "{refusal}");
     let payments = |cluster: &Cluster| rows(&mut cluster.connect(0), "TABLE payments ORDER BY 1");
     assert_eq!(payments(&restore(&archive, &["--folder", common])), ["common"]);
     fail(heir.tidepool(&["promote", "--folder", common, "--from"]).arg(&archive));

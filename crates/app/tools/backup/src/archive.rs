@@ -137,6 +137,8 @@ pub(crate) struct Archive {
     directory: Option<PathBuf>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
+    /// The series that the operator has named, for when two clusters claim the place.
+    pub chosen: Option<String>,
     took_a_file: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -165,6 +167,7 @@ impl Archive {
                 key,
                 directory: Some(place.into()),
                 outlasts_outages: false,
+                chosen: None,
                 took_a_file: Arc::default(),
             });
         };
@@ -192,6 +195,7 @@ impl Archive {
             key,
             directory: None,
             outlasts_outages: false,
+            chosen: None,
             took_a_file: Arc::default(),
         })
     }

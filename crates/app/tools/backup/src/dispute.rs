@@ -72,6 +72,9 @@ pub(crate) async fn expect_none(
     series: &Series,
     through: Timestamp,
 ) -> Result<(), Error> {
+    if archive.chosen.as_ref().is_some_and(|it| it.trim_end_matches('/') == series.name) {
+        return Ok(());
+    }
     for (file, claim) in archive.notices::<Claim>(PREFIX).await? {
         let claim = claim.unwrap_or_default();
         if !claim.covers(series, through) {

@@ -137,10 +137,6 @@ impl Plan {
         }
         let choose = async |surveys| {
             let goal = Goal::choose(archive, surveys, wish).await?;
-            if wish != Wish::Standby {
-                dispute::expect_none(archive, &archive.series(goal.series.clone()), goal.through)
-                    .await?;
-            }
             if wish == Wish::Latest && !consent.accepts_loss {
                 goal.expect_nothing_later(archive).await?;
             }
@@ -155,7 +151,9 @@ impl Plan {
     ) -> Result<Plan, Error> {
         let surveys = survey::complete(archive).await?;
         let notes = history::last_notes(&surveys).await?;
-        let plan = Plan::check(archive, choose(surveys).await?).await?;
+        let goal = choose(surveys).await?;
+        dispute::expect_none(archive, &archive.series(goal.series.clone()), goal.through).await?;
+        let plan = Plan::check(archive, goal).await?;
         let (Goal { series, through, .. }, history) = (&plan.goal, &plan.history);
         // A base that an earlier release took has no notes to go by.
         let has_notes = plan.coverage.has_piece_of(RESTORE_STATE);

@@ -36,6 +36,9 @@ pub struct StandbyOptions {
     from: String,
     #[command(flatten)]
     key: KeyOptions,
+    /// If two clusters claim the place: the folder to follow
+    #[arg(long, value_name = "NAME", env = "TIDEPOOL_RESTORE_FOLDER")]
+    folder: Option<String>,
     /// How many files of the first copy to write at once [default: as for a restore]
     #[arg(long, value_name = "N", env = "TIDEPOOL_JOBS")]
     jobs: Option<NonZeroUsize>,
@@ -75,8 +78,9 @@ pub async fn standby(
     on_serving: impl FnOnce(jiff::Timestamp),
 ) -> Result<(), Error> {
     let target = Target::open(cluster, Patience::until(stop)).await?;
-    let archive = Archive::open(&options.from, &options.key, false)?;
-    let consent = Consent::default();
+    let mut archive = Archive::open(&options.from, &options.key, false)?;
+    archive.chosen.clone_from(&options.folder);
+    let consent = Consent { accepts_loss: false, folder: options.folder.clone() };
     while let Err(error) =
         restore::fill(&target, &archive, Wish::Standby, &consent, options.jobs).await
     {
@@ -136,8 +140,9 @@ pub async fn standby(
 /// Can be run again if it is interrupted, and then says the same.
 pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Result<Promoted, Error> {
     let target = Target::open(cluster, Patience::default()).await?;
-    let archive =
+    let mut archive =
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
+    archive.iter_mut().for_each(|it| it.chosen.clone_from(&options.folder));
     let consent = Consent { accepts_loss: options.accept_loss, folder: options.folder.clone() };
     if let Some(archive) = &archive
         && let Some(State { stage: Stage::Following(position), .. }) = target.state().await?

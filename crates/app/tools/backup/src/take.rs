@@ -136,6 +136,9 @@ pub async fn backup(
         start
     {
         let seat = commits.seat();
+        if options.follow && seat.is_none() {
+            source.patience.persist(async || note_hold(source, options, true).await).await?;
+        }
         let run = Run {
             source,
             options,
@@ -167,6 +170,9 @@ pub async fn backup(
         };
         if options.follow && stop.get() {
             run.inform_nodes(false).await;
+            if seat.is_none() && outcome.is_ok() {
+                note_hold(source, options, false).await.ok();
+            }
         }
         match &commits {
             // Otherwise the holds are left for the next run to take over, until they lapse.
@@ -221,6 +227,12 @@ pub async fn backup(
     Ok(())
 }
 
+/// After a full stop, only this tells the nodes that there is a backup to wait for.
+async fn note_hold(source: &Target, options: &BackupOptions, goes_on: bool) -> Result<(), Error> {
+    let hold = Amendment::Hold { place: options.terms().place, goes_on };
+    Ok(source.operator.amend_spool(hold).await.map(drop)?)
+}
+
 /// Says whether some node is waiting for more.
 async fn tell_nodes(
     source: &Target,
@@ -245,6 +257,7 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
             async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
         source.patience.persist(end).await?;
     }
+    source.patience.persist(async || note_hold(&source, options, false).await).await?;
     Ok(!tags.is_empty())
 }
 
