@@ -10,6 +10,8 @@ since others have seen it there and acted ([the bug](bugs/second-run-forgets-the
 | Stop assuming only after a long wait. | Cheaper for hot rows, but it only makes the wrong answer rarer. |
 | Stop assuming after any wait. | Chosen. There is then nothing to carry over. |
 
+A waiter that has learnt only from its locks [now does inherit them](no-slow-mode.md).
+
 None was measured. Chains are exempt, since a follower that asked for each lock would have to wait for its predecessor's sync.
 
 **Wrong guess.** That `Cost::contended_locks` counts waits, as its comment said. It counts grants on rows that are in demand, and misses a plain lock that has queued.

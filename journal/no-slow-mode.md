@@ -20,6 +20,9 @@ The simulator had never seen the first: its engine reported no cost, and so no w
 We had rejected inheriting, since each statement would need its old snapshot. But a transfer has none: all that it has learnt is in rows that it holds. So the attempt keeps track of whether that is still so.
 It gives up the locks from after its first new premise, since a second run may take another path from there.
 
+A review found three ways to tell. A second run picked another row by `random()`, and could deadlock: it now draws the same numbers. It saw functions that were replaced during the wait: a waiter then assumes nothing.
+And it lost its place after a second wait, for an assumed row: such premises are now only tried, also by the commit.
+
 **Wrong guess.** That a waiter must also promise its last draw, as the others do. That needed a request to take the promise back, with an answer from each row's owner.
 It was built, and gave 4,232 a second against 4,229, so it was dropped. A first version left followers out, and gave 2,470: a transfer often waits for one account and follows on the other.
 
@@ -35,3 +38,29 @@ Trusting at once whoever already follows did no better in the simulator. Reporti
 ## A waiter's neighbours
 
 `steady_batches` keeps a shard with over 12 commits a tick from hurrying for one of them. `patient_tails` keeps the empty leaves of a tail while rows move towards them, which each shard sees at its own leaves.
+
+A lock on a free key still counts as a look at its page, and so spoils others' early timestamps. We had planned to change that. But a waiter no longer locks its new key, so it was not built.
+
+The one dip that was left came about 15 s into each run, which is when the ids pass 65,536. An integer's key then gains a byte, and a tail's next fences, worked out on the bytes, landed millions of ids ahead.
+They are now worked out on the integer.
+
+## What each gains
+
+On a quiet 32-core machine, in a build without link-time optimization, before the review's fixes. The switches took turns within one run. Each figure is the median ratio to all six off, with its quartiles.
+
+| | `payday`, 24x1, 1,080 clients | `other-stamps`, 24x1, 288 clients | `tpcb`, 12x1 | `payday-interactive`, 24x1 |
+|---|---|---|---|---|
+| `premises_after_waits` | 1.08 (1.06 to 1.12) | 1.49 (1.48 to 1.53) | | |
+| `steady_batches` | 1.08 (0.97 to 1.09), with 0.40 of the socket writes | 1.00 | 0.99 | 1.01 |
+| All six | 1.17 (1.13 to 1.20) | 1.54 (1.45 to 1.61), with a p99 of 0.31 | 0.99 | 1.02 |
+| No change | 1.02 (0.97 to 1.04) | 1.02 (0.94 to 1.06) | 0.99 | 1.01 |
+
+The host kept that machine's cores waiting for 119 s in all during the first column's run, and for about 30 s during the others.
+
+| The case at the top, for 60 s | A second | Worst second after the fifth |
+|---|---|---|
+| `premises_after_waits` and `measured_patience` | 4,221 | 2,852 |
+| All six, in two runs | 4,360; 4,116 | 3,363; 2,670 |
+
+In the simulator's payday, a spell of 5 s ends with about 170 commits with neither of the first two, 240 with only `measured_patience`, 160 to 330 with only `premises_after_waits`, and 1,200 with both.
+`last_increments` and `patient_tails` were not timed by themselves. Their tests show that they act.

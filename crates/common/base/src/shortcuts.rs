@@ -93,18 +93,17 @@ shortcuts! {
     /// A shard keeps its installs for a moment, and answers reads of those rows itself.
     FreshRows = fresh_rows, ON, Live;
     /// A request goes on assuming after a wait for a row, if a second run could go on from the locks that it has.
-    // These six end the collapses of hot rows, and are off until they have been reviewed: journal/no-slow-mode.md.
-    PremisesAfterWaits = premises_after_waits, OFF, Live;
+    PremisesAfterWaits = premises_after_waits, ON, Live;
     /// An increment that can't be assumed still shares its row, if the commit comes straight after it.
-    LastIncrements = last_increments, OFF, Live;
+    LastIncrements = last_increments, ON, Live;
     /// The limits of chains grow with the time of a round trip.
-    MeasuredPatience = measured_patience, OFF, Live;
+    MeasuredPatience = measured_patience, ON, Live;
     /// A quiet row trusts forecasts once a follower has waited there for a few rounds.
-    LateTrust = late_trust, OFF, Live;
+    LateTrust = late_trust, ON, Live;
     /// A shard with many commits keeps its batches, though one of them passes on a hot row.
-    SteadyBatches = steady_batches, OFF, Live;
+    SteadyBatches = steady_batches, ON, Live;
     /// The empty leaves of a busy tail stay for as long as rows move towards them.
-    PatientTails = patient_tails, OFF, Live;
+    PatientTails = patient_tails, ON, Live;
     /// `tidepool backup` has the cluster keep its commits, so that it needs no new reading after an absence or a full stop.
     /// It is off until someone other than its author has tried to break it. See `journal/the-spool.md`.
     Spool = spool, OFF, AtStart;

@@ -67,13 +67,10 @@ impl Patience {
 
 #[cfg(test)]
 mod tests {
-    use tidepool_base::Shortcuts;
-
     use super::*;
 
     #[test]
     fn the_ceiling_follows_the_quickest_commit_and_not_the_queue() {
-        let _on = Shortcuts::DEFAULT.with(Shortcut::MeasuredPatience, true).set_for_thread();
         let (mut patience, mut now) = (Patience::default(), Moment::ZERO);
         let mut after_commits_of = |millis: [u64; 2]| {
             for took in millis.map(Duration::from_millis).into_iter().cycle().take(400) {

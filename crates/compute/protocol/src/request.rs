@@ -428,6 +428,8 @@ pub struct Commit {
     /// If its claims are refused, cancelled or deadlocked, the transaction stays open with the
     /// locks that it had before. Not with `reads`.
     pub is_tentative: bool,
+    /// For a tentative one: it fails with [`crate::EngineError::WouldWait`] if a claim is busy.
+    pub never_waits: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
     /// It is refused unless this still holds when all its claims are granted. After a [`LONG_WAIT`] in a queue it fails

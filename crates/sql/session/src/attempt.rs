@@ -186,8 +186,9 @@ impl Attempt {
         } else {
             mark!(rerun_after_a_wrong_premise);
             self.has_missed = true;
-            // All clients of the thread share the doubt, and a failed predecessor says nothing about their guesses.
-            let is_at_fault = !cause.engine.is_some_and(may_guess_again);
+            // All clients of the thread share the doubt, and neither a failed predecessor nor a busy row says anything about their guesses.
+            let is_at_fault = !cause.engine.is_some_and(may_guess_again)
+                && !transaction.is_some_and(Transaction::has_assumed_after_wait);
             if let Some(guesser) = self.guesser.take().filter(|_| is_at_fault) {
                 guesser.doubt.set(guesser.doubt.get().saturating_add(DOUBT_PER_MISS));
             }

@@ -100,15 +100,16 @@ impl Restore for Rc<dyn Client> {
 
 /// The rest of it follows the settings.
 impl Restore for Context {
-    /// The second is for the rest of a query string, which a later message may have overtaken.
-    type Mark = (i64, i64);
+    /// The second is for the rest of a query string, which a later message may have overtaken. The third makes `random()`
+    /// repeat itself, so that a second run comes to the rows whose locks it has inherited.
+    type Mark = (i64, i64, u64);
 
-    fn mark(&mut self) -> (i64, i64) {
-        (self.transaction_time, self.statement_time)
+    fn mark(&mut self) -> (i64, i64, u64) {
+        (self.transaction_time, self.statement_time, self.random_draws.get())
     }
 
-    async fn restore(&mut self, mark: &(i64, i64)) {
-        (self.transaction_time, self.statement_time) = *mark;
+    async fn restore(&mut self, mark: &(i64, i64, u64)) {
+        (self.transaction_time, self.statement_time, *self.random_draws.get_mut()) = *mark;
     }
 }
 

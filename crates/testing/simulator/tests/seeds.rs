@@ -56,10 +56,7 @@ fn the_rate_comes_back_in_the_first_seeds() {
 
 #[test]
 fn the_rate_of_a_payday_lasts_in_the_first_seeds() {
-    let shortcuts = "premises_after_waits=on,measured_patience=on,late_trust=on";
-    assert_all_pass(3, |seed| {
-        Shape::draw(seed, None).with_payday().with_shortcuts(shortcuts).unwrap()
-    });
+    assert_all_pass(3, |seed| Shape::draw(seed, None).with_payday());
 }
 
 #[test]

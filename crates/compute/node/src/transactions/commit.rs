@@ -224,7 +224,8 @@ impl Transaction {
         {
             self.early_stamp.ask(shard, &mut self.tickets);
         }
-        self.acquire(shard, Purpose::Commit(commit), items, WaitPolicy::Wait);
+        let policy = if commit.never_waits { WaitPolicy::Fail } else { WaitPolicy::Wait };
+        self.acquire(shard, Purpose::Commit(commit), items, policy);
     }
 
     pub fn has_unlogged_commit(&self) -> bool {

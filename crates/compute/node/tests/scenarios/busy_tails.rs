@@ -76,15 +76,19 @@ fn the_leaves_that_were_not_needed_are_retired() {
 
 #[test]
 fn leaves_wait_for_rows_that_have_slowed_down() {
-    let _on = Shortcuts::DEFAULT.with(Shortcut::PatientTails, true).set_for_thread();
-    let mut cluster = start(1000);
-    rush(&mut cluster, 8000);
-    let (began, retired) = (cluster.now, cluster.count(|it| it.cache.leaves_retired));
-    for number in 8000..8700 {
-        cluster.commit(1 + number % NODES, [put(number, number.into())]);
-    }
-    assert!(cluster.now - began > Duration::from_secs(2));
-    assert_eq!(cluster.count(|it| it.cache.leaves_retired), retired);
+    let retired_meanwhile = |is_patient| {
+        let _own = Shortcuts::DEFAULT.with(Shortcut::PatientTails, is_patient).set_for_thread();
+        let mut cluster = start(1000);
+        rush(&mut cluster, 8000);
+        let (began, retired) = (cluster.now, cluster.count(|it| it.cache.leaves_retired));
+        for number in 8000..8700 {
+            cluster.commit(1 + number % NODES, [put(number, number.into())]);
+        }
+        assert!(cluster.now - began > Duration::from_secs(2));
+        cluster.count(|it| it.cache.leaves_retired) - retired
+    };
+    assert_eq!(retired_meanwhile(true), 0);
+    assert!(retired_meanwhile(false) > 0);
 }
 
 /// Offers 16,000 rows a second, each up to `disorder` hops late. Returns the splits of the last three seconds

@@ -484,6 +484,9 @@ impl Database {
                 self.open(id).companion = Some(*other);
                 Reply::Accompanied
             }
+            Request::Commit(commit) if commit.never_waits => {
+                self.try_commit(id, commit).map_err(or_fail)?
+            }
             Request::Commit(commit) if commit.is_tentative => self.try_commit(id, commit)?,
             Request::Commit(commit) => self.commit(id, commit)?,
         })

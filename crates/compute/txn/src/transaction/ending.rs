@@ -133,6 +133,7 @@ impl Transaction {
             required,
             reads,
             is_tentative,
+            never_waits: is_tentative && state.attempt.waits.has_assumed(),
             may_pass_on,
             schema,
             redefinition: std::mem::take(&mut state.redefinition),

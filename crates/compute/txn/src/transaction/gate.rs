@@ -292,6 +292,9 @@ impl Transaction {
     pub(super) fn explain_refusal(&self, outcome: Result<Reply>) -> Result<Reply> {
         let (error, holds_locks) = match outcome {
             Ok(Reply::Refused) => (self.check_schema().err().unwrap_or(EngineError::Rerun), false),
+            Err(EngineError::WouldWait) if self.has_assumed_after_wait() => {
+                (EngineError::Rerun, false)
+            }
             Err(error @ EngineError::DefinitionsChanged) => (self.fail(error), true),
             other => return other,
         };

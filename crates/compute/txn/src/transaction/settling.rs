@@ -47,7 +47,8 @@ impl Transaction {
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
 
-        let (is_wary, schema_version) = (self.state().is_wary(), self.0.engine.schema_version());
+        let is_wary = self.state().is_wary() || self.state().attempt.must_only_try_premises();
+        let schema_version = self.0.engine.schema_version();
         let guarded = self.state().first_guard_judged_late(&positions, &needs);
         let reply = match guarded {
             None if !is_wary => self.request(Request::Acquire(needs)).await,

@@ -8,15 +8,19 @@
 //!
 //! Say that a transfer waits for its payer, and then assumes that its fee fits. If not, it runs again with the payer still locked,
 //! and finds that row as it did. One that has read another row, or has given back a lock, might find something else. It assumes
-//! nothing more.
+//! nothing more. So it is if the definitions have changed during the wait. And such premises are only tried: if the fee's row is busy,
+//! the transfer runs again at once, and waits there at its statement.
 //!
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
 use tidepool_base::{Shortcut, mark, planted};
 
+use super::attempt::Attempt;
 use super::buffer::Step;
 use super::{Isolation, Result, Source, State, Transaction};
-use crate::{EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, WaitPolicy};
+use crate::{
+    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, SchemaVersion, WaitPolicy,
+};
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -32,6 +36,7 @@ pub(super) struct Waits {
     queued_locks: u64,
     /// Of the request that is under way.
     joins_crowd: bool,
+    schema_version: SchemaVersion,
 }
 
 impl Waits {
@@ -112,6 +117,13 @@ impl Waits {
     }
 }
 
+impl Attempt {
+    /// A second run would not keep the place that it got by waiting for those.
+    pub(super) fn must_only_try_premises(&self) -> bool {
+        self.waits.has_assumed() && self.premises.has_rows()
+    }
+}
+
 impl State {
     /// Whether it may assume that a row exists, or admits an increment. Under a fixed snapshot the first depends on more
     /// than the row's newest version.
@@ -183,8 +195,9 @@ impl Transaction {
     }
 
     pub(super) fn before_possible_wait(&self, request: &Request) {
-        self.state().attempt.waits.joins_crowd =
-            matches!(request, Request::Acquire(needs) if self.joins_crowd(needs));
+        let joins_crowd = matches!(request, Request::Acquire(needs) if self.joins_crowd(needs));
+        let waits = &mut self.state().attempt.waits;
+        (waits.joins_crowd, waits.schema_version) = (joins_crowd, self.0.engine.schema_version());
     }
 
     pub(super) fn after_possible_wait(&self, reply: Option<&Reply>) {
@@ -192,6 +205,8 @@ impl Transaction {
         let attempt = &mut self.state().attempt;
         if attempt.waits.note_reply(reply, queued, attempt.is_in_chain()) {
             attempt.draws.leave_habit();
+            attempt.waits.is_unrepeatable |=
+                attempt.waits.schema_version != self.0.engine.schema_version();
         }
     }
 }

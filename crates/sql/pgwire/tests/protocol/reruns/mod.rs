@@ -14,7 +14,6 @@ use std::time::Duration;
 use cases::{Case, Cause, Feature, INSPECTION, Place, SCHEMA};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tidepool_base::Shortcuts;
 use tidepool_base::switches::Marks;
 use tidepool_testbed::{Postgres, RawClient};
 use tidepool_txn::MemoryEngine;
@@ -33,13 +32,6 @@ fn counts(server: &TestServer) -> Counts {
     server.ask(|_| {
         MARKS.with(|marks| marks.get_or_init(|| ManuallyDrop::new(Marks::start())).counts())
     })
-}
-
-fn turn_on(server: &TestServer) {
-    server.ask(|_| {
-        let on = Shortcuts::DEFAULT.changed("premises_after_waits=on,last_increments=on").unwrap();
-        std::mem::forget(on.set_for_thread());
-    });
 }
 
 #[track_caller]
@@ -149,7 +141,6 @@ impl Side {
 /// Plays all the cases of a cause, and returns the server's marks.
 fn play(cause: Cause) -> Counts {
     let (server, postgres) = (TestServer::start(), Postgres::start());
-    turn_on(&server);
     let mut ours = Side::new(|| server.connect());
     let mut theirs = Side::new(|| RawClient::log_in(postgres.port(), "postgres", "").unwrap());
     let mut met = BTreeSet::new();
@@ -262,7 +253,6 @@ fn a_second_run_shares_an_increment_only_if_nothing_but_the_commit_follows() {
     const MISS: &str = "UPDATE accounts SET n = n - 500 WHERE id = 1 AND n >= 500";
     const FEE: &str = "UPDATE own SET n = n + 1 WHERE id = 1";
     let server = TestServer::start();
-    turn_on(&server);
     let mut side = Side::new(|| server.connect());
     side.reset();
     let later = "CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
