@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 909: 880 fixed, 9 refused, 7 left, 13 no bug.
+Of 911: 882 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -423,6 +423,7 @@ Of 909: 880 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
 | wrong | [SKIP LOCKED and NOWAIT missed a change since the snapshot](skip-locked-missed-a-change.md) | fixed |
 | wrong | [A taker passed the row of a taker that had ended](taker-passed-an-ended-takers-row.md) | fixed |
+| wrong | [A holder of advisory locks was told only to retry](unconfirmed-holder-was-told-to-retry.md) | fixed |
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
 | stop | [A deferrable key's check waited for one who waited for it](deferrable-key-waited-for-its-own-waiter.md) | fixed |
@@ -741,6 +742,7 @@ Of 909: 880 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Advisory locks used up a node's descriptors](advisory-locks-used-up-descriptors.md) | fixed |
 | stop | [A command waited for ever if the first lookup of a name never ended](first-lookup-had-no-limit.md) | fixed |
 | stop | [A forwarded commit waited without bound](forwarded-commit-waits-without-bound.md) | fixed |
+| stop | [Pipelined transfers collapsed at hot rows](hot-rows-collapse.md) | fixed |
 | stop | [LOCK TABLE waited without bound for a dead node that could not be evicted](lock-table-waited-for-a-dead-node.md) | fixed |
 | stop | [After an upgrade, each login in turn waited a second for a prepared transaction](logins-queued-behind-an-upgrades-step.md) | fixed |
 | stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |

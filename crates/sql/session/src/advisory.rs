@@ -324,7 +324,7 @@ async fn outwait_evicted_holders(holder: &Transaction) -> Result<(), EngineError
     .await
 }
 
-fn lost(cause: EngineError) -> SqlError {
+pub(crate) fn lost(cause: impl std::fmt::Display) -> SqlError {
     let mut error = SqlError::from(EngineError::Terminated);
     error.message = "terminating connection because its advisory locks were lost".to_owned();
     error.with_detail(format!("The cause: {cause}."))

@@ -198,8 +198,15 @@ impl Session {
     }
 
     /// What to tell the client, whose connection ends because of `cause`.
-    pub fn last_word(&self, cause: SqlError) -> SqlError {
+    pub fn last_word(&self, mut cause: SqlError) -> SqlError {
         self.recall_committed_part();
+        // Its output could not be confirmed. If it were told only to retry, it would go on as if it had its locks.
+        if cause.engine == Some(EngineError::Terminated)
+            && cause.state == SqlState::CANNOT_CONNECT_NOW
+            && self.has_advisory_locks()
+        {
+            cause = crate::advisory::lost(&cause.message);
+        }
         match self.request.purpose {
             Some(Purpose::Decision) => undecided(cause),
             Some(Purpose::Tidying | Purpose::Reset) => {
