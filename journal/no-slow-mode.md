@@ -61,6 +61,7 @@ The host kept that machine's cores waiting for 119 s in all during the first col
 |---|---|---|
 | `premises_after_waits` and `measured_patience` | 4,221 | 2,852 |
 | All six, in two runs | 4,360; 4,116 | 3,363; 2,670 |
+| After the review's fixes and that of the fences, in a build with assertions, on a machine with three times more work than cores | 3,991 | 2,563, and no other under 3,100 |
 
 In the simulator's payday, a spell of 5 s ends with about 170 commits with neither of the first two, 240 with only `measured_patience`, 160 to 330 with only `premises_after_waits`, and 1,200 with both.
 `last_increments` and `patient_tails` were not timed by themselves. Their tests show that they act.

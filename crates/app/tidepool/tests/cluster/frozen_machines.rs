@@ -89,8 +89,12 @@ fn assert_it_wakes_to_answer_nothing(cluster: &Cluster, start_another: impl FnOn
     let answers =
         QUESTIONS.iter().zip(&mut clients).map(|(it, client)| (it.1, first_answer(client)));
     let answers = answers.chain([("a login", login.join().unwrap().unwrap_or_default())]);
-    let is_refusal = |answer: &str| answer.ends_with(" 57P03") || answer == "hung up";
-    assert_eq!(Vec::from_iter(answers.filter(|(_, answer)| !is_refusal(answer))), []);
+    // The holder of an advisory lock, whose question is empty, must not be told merely to retry.
+    let is_refusal = |(question, answer): &(&str, String)| {
+        let state = if question.is_empty() { "FATAL 57P01" } else { " 57P03" };
+        answer.ends_with(state) || answer == "hung up"
+    };
+    assert_eq!(Vec::from_iter(answers.filter(|it| !is_refusal(it))), []);
 }
 
 #[test]
