@@ -41,7 +41,7 @@ Trusting at once whoever already follows did no better in the simulator. Reporti
 
 A lock on a free key still counts as a look at its page, and so spoils others' early timestamps. We had planned to change that. But a waiter no longer locks its new key, so it was not built.
 
-The one dip that was left came about 15 s into each run, which is when the ids pass 65,536. An integer's key then gains a byte, and a tail's next fences, worked out on the bytes, landed millions of ids ahead.
+One dip came about 15 s into several runs, which is when the ids pass 65,536. An integer's key then gains a byte, and a tail's next fences, worked out on the bytes, landed millions of ids ahead.
 They are now worked out on the integer.
 
 ## What each gains
@@ -61,7 +61,9 @@ The host kept that machine's cores waiting for 119 s in all during the first col
 |---|---|---|
 | `premises_after_waits` and `measured_patience` | 4,221 | 2,852 |
 | All six, in two runs | 4,360; 4,116 | 3,363; 2,670 |
-| After the review's fixes and that of the fences, in a build with assertions, on a machine with three times more work than cores | 3,991 | 2,563, and no other under 3,100 |
+| After the review's fixes and that of the fences, with assertions, on a machine with three times more work than cores | 3,991; 3,855; 4,186 | 2,563; 3,035; 2,073 |
+
+So it no longer decays, but the goal of no second under 3,000 held in only two of those five runs. The last build has not run on a quiet machine, so we don't know whether its dips are the machine's.
 
 In the simulator's payday, a spell of 5 s ends with about 170 commits with neither of the first two, 240 with only `measured_patience`, 160 to 330 with only `premises_after_waits`, and 1,200 with both.
 `last_increments` and `patient_tails` were not timed by themselves. Their tests show that they act.
