@@ -16,6 +16,23 @@ The third keeps the archive's layout, so old archives, restores and standbys are
 A numbered chain with timelines was the plan for telling clones apart. A random token for each segment does that part: it is committed before the segment is stored, and a process goes on only from a
 token that its cluster has. Notes, fingerprints and claims still decide who may begin a new series.
 
+## What it costs
+
+Payday at 4,000 a second on three one-thread nodes, with assertions on, on four cores of a crowded machine. So only counts and CPU times mean anything, and **the cost at the peak is not measured.**
+`TIDEPOOL_SHORTCUTS=spool=on benchmarks/run unfollowed archived spooled` does that.
+
+| For a transfer | Runs | Bytes logged | Nodes' µs | Stores' µs |
+|---|---|---|---|---|
+| No backup | 4 | 96 to 97 | 321 to 338 | 172 to 186 |
+| A backup that holds the logs | 1 | 96 | 357 | 190 |
+| One with a cursor, which keeps up | 1 | 96 | 334 | 190 |
+| It is away, and all is spooled | 3 | 132 to 133 | 322 to 342 | 164 to 174 |
+
+While the backup is away the logs take 37% more bytes, and the stores keep about 36 bytes a transfer in each copy. The CPU that this takes is within the noise, of about 5%.
+
+**A stall that is not traced.** In 3 of 16 runs with a cursor, all nodes waited 1.3 to 1.5 s once, within three seconds of the series' start. No lease was lost, and five runs without a cursor had none.
+The suspect is the announcement of a new cursor, which raises the schema version as DDL does, so that every transaction under way runs again. A scribe that always read the spool's row would need no announcement.
+
 ## Time of day
 
 Commits carry none, and an absent backup notes no moments. So the scribe commits its own, in *ticks*, also while the backup runs: both may die at once. The manual promises the clock of the backup's machine,
@@ -31,7 +48,10 @@ It was written beside the code, not before it. The simulator checks only the flo
 
 ## What is left
 
+- **Trace that stall, and have someone else try to break the spool.** With it on, the 15 earlier reproductions about restarts, clocks and places that were tried stay right.
 - **Turn it on,** and delete `commits.rs`, the backlog, `Holds`, `holds.rs` and `bookmarks.rs`. Tests that make a gap by a full stop, or that wait for empty logs beside a backup, need another way first: `backup --retire` makes a gap.
+  At least these assert the old behaviour: `a_new_series_starts_when_the_whole_cluster_restarts`, `a_time_at_which_the_backup_was_down...`, `a_backup_does_not_go_on_in_an_archive_that_has_lost_its_end`,
+  `both_outlast_a_cluster...`, `a_backup_that_dies_with_commits_in_its_memory...`, `the_status_says_that_logs...`, and most of `gaps.rs`, where some then pass without crossing a gap.
   The known issue of a time during a full stop then goes too.
 - After a power cut under load, the last fifth of a second has no ticks, so a time during the outage is refused. The state is there, under the time of the restart.
 - A backup that is far behind merges on one thread, so it catches up no faster than it can follow.
