@@ -11,6 +11,9 @@ Found by tests of [the last fix](empty-partition-needs-no-replica-identity.md): 
 Of 1,200 random writes to empty tables, PostgreSQL 15 refused 718, and we refuse 509 of those and no other. The rest have conditions by which PostgreSQL might prune and we can't,
 such as a subquery or a join with VALUES. (NOT IN, functions of the key and the like were added later. Of 3,924 that PostgreSQL 18 refused in a harder draw, `d6ca74a0` ran 2,643, and 578 still run. None of the 1,026 others gets 55000.) They fail only at a row of the partition, so no such row is ever written.
 
+IN and EXISTS now count as the joins that PostgreSQL makes of them, and a join with VALUES and `c = true` are understood. That leaves 274 of those 3,924. In a draw that is half subqueries, 1,189 of 3,033
+still run, against 2,103 before, and none of the 1,917 others gets 55000. [The manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists the kinds. To close the gap would take PostgreSQL's planner.
+
 **Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`.
 
 **Cost.** None unless a published partition lacks an identity.

@@ -1,34 +1,33 @@
-"""A few statements that PostgreSQL turns down are run.
+"""A write of no rows passes a published partition without a replica identity, under some conditions.
 
-They are under "What is left" in journal/bugs/statement-that-postgresql-turns-down.md.
+Cause: PostgreSQL asks each partition that its planner has not ruled out. Where we can't tell whether it would, we ask
+only at a row. docs/compatibility.md lists those conditions.
 
-Should: each gets PostgreSQL's error.
+Should: 55000.
 """
 
 from harness import Cluster, main, same
 
-PENDING = "begin; insert into child values (1); "
 
-
-def refused(statement, state):
+def refused(condition):
     with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
         client = cluster.connect()
-        client.ok("""create table parent (id int primary key); insert into parent values (1);
-            create table child (id int references parent initially deferred)""")
-        same(statement, client.query(statement)[-1].state, state)
+        client.ok("""create table root (id int primary key, n int) partition by list (id);
+            create table unfit partition of root default; alter table unfit replica identity nothing;
+            create publication p for table root; create table other (id int)""")
+        same(condition, client.query(f"delete from root where {condition}")[-1].state, "55000")
 
 
-def no_rows_of_a_partition_without_a_replica_identity():
-    refused(
-        """create table root (id int primary key) partition by list (id); create publication p for table root;
-        create table unfit partition of root default; alter table unfit replica identity nothing;
-        delete from root where id in (select id from parent)""",
-        "55000",
-    )
+def subquery_with_an_aggregate():
+    refused("id in (select max(id) from other)")
+
+
+def value_of_another_type():
+    refused("id = 1.0")
 
 
 def control():
-    refused(PENDING + "truncate child", "55006")
+    refused("id in (select id from other)")
 
 
-main(no_rows_of_a_partition_without_a_replica_identity, control)
+main(subquery_with_an_aggregate, value_of_another_type, control)

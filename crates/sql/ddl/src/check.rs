@@ -39,9 +39,15 @@ impl Ddl<'_> {
                 "\"{name}\" depends on each writer's DateStyle or IntervalStyle, and its dump will not restore; define it anew"
             )));
         }
-        if let Some(Index { name, .. }) = layout.doubtful_indexes().next() {
+        if let Some(index @ Index { name, .. }) = layout.doubtful_indexes().next() {
+            let remedy = match layout.is_held_by_foreign_key(index) {
+                true => {
+                    "its foreign keys refer to a unique index that names no operator class, and it has had REINDEX"
+                }
+                false => "REINDEX, under the application's role and settings",
+            };
             return Ok(Some(format!(
-                "index \"{name}\" is from an earlier release, and is not used and takes no new unique keys until REINDEX, under the application's role and settings"
+                "index \"{name}\" is from an earlier release, and is not used and takes no new unique keys until {remedy}"
             )));
         }
         if catalog.ancestors_of(id).any(|it| catalog.key_has_old_calls(it))

@@ -133,6 +133,11 @@ pub trait Variables {
 
     fn precedence(&self) -> Precedence;
 
+    /// Told of each `record.field` that is read. The type that it must still have, if it has another.
+    fn former_type(&self, _parameter: usize, _field: &str, _present: &Type) -> Option<Type> {
+        None
+    }
+
     /// Of a parameter that is text, if it is not the default.
     fn collation(&self, _parameter: usize) -> Option<tidepool_catalog::Collation> {
         None
@@ -346,6 +351,10 @@ pub trait Host {
     }
 
     fn is_read_only(&self) -> bool {
+        false
+    }
+
+    fn is_in_trigger(&self) -> bool {
         false
     }
 

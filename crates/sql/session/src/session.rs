@@ -102,6 +102,7 @@ pub(crate) struct Calls {
     pub trigger_depth: u32,
     pub constants: crate::routine::Constants,
     pub readings: crate::routine::Readings,
+    pub field_types: crate::routine::FieldTypes,
     pub loops: crate::routine::LentLoops,
     /// The owner of the innermost function that is SECURITY DEFINER.
     pub definer: Option<ObjectId>,
@@ -594,6 +595,10 @@ impl Host for Session {
 
     fn check_setting(&self, name: &str, value: &str) -> Result<()> {
         self.check_clause(name, value)
+    }
+
+    fn is_in_trigger(&self) -> bool {
+        self.calls.trigger_depth > 0
     }
 
     fn is_replica(&self) -> bool {

@@ -392,7 +392,7 @@ impl Session {
                 }
                 self.portals.close_named(verified);
                 self.statements.remove_named(verified);
-                (self.calls.constants, self.calls.readings) = Default::default();
+                self.discard_plans();
                 self.set("session_authorization", None, false)?;
                 self.reset_settings();
                 self.notifications.unlisten(None)?;
@@ -410,10 +410,14 @@ impl Session {
                 "DISCARD TEMP"
             }
             DiscardMode::DiscardPlans | DiscardMode::Undefined => {
-                (self.calls.constants, self.calls.readings) = Default::default();
+                self.discard_plans();
                 "DISCARD PLANS"
             }
         }))
+    }
+
+    fn discard_plans(&mut self) {
+        (self.calls.constants, self.calls.readings, self.calls.field_types) = Default::default();
     }
 
     async fn discard_temporary(&mut self) -> Result<()> {

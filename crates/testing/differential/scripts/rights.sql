@@ -30,6 +30,13 @@ INSERT INTO all_even VALUES (6, 'a', -1);
 INSERT INTO with_total VALUES (7) RETURNING total;
 RESET ROLE;
 TABLE accounts;
+-- The condition of a conflict's target reads its columns, whichever index is chosen.
+CREATE TABLE flagged (k int UNIQUE, f bool);
+GRANT INSERT, SELECT (k) ON flagged TO rights_clerk;
+SET ROLE rights_clerk;
+INSERT INTO flagged VALUES (1, true) ON CONFLICT (k) WHERE f DO NOTHING;
+INSERT INTO flagged VALUES (1, true) ON CONFLICT (k) WHERE k > 0 DO NOTHING;
+RESET ROLE;
 -- A policy sees a new row after the triggers, and before anything else does.
 CREATE TABLE staff (who text PRIMARY KEY, rank text NOT NULL CHECK (rank <> ''));
 INSERT INTO staff VALUES ('rights_clerk', 'teller'), ('other', 'director');

@@ -746,6 +746,11 @@ fn its_unique_indexes_come_to_compare_as_their_operator_classes_do() {
     assert_eq!(sqlstate(client, "INSERT INTO twins VALUES ('a ')"), "23505");
 
     assert_eq!(sqlstate(client, "INSERT INTO parents VALUES ('b')"), "55000");
+    let refusal = client.batch_execute("INSERT INTO parents VALUES ('b')").unwrap_err();
+    let hint = refusal.as_db_error().and_then(|it| it.hint()).unwrap();
+    for advice in [hint, &rows(client, "SELECT tidepool_check_table('parents')")[0]] {
+        assert!(advice.contains("a unique index that names no operator class"), "{advice}");
+    }
     assert_eq!(sqlstate(client, "REINDEX TABLE parents"), "0A000");
     rows(
         client,

@@ -56,3 +56,9 @@ fn literals_keep_their_first_reading() {
         assert_eq!(answer, ["(2020-01-02)", "SELECT 1"]);
     });
 }
+
+#[test]
+fn fields_keep_their_first_types() {
+    let script = repository("crates/sql/pgwire/tests/scenarios/undisturbed/types-of-fields.txt");
+    on_both(|connect| play(&script, |_| connect()));
+}

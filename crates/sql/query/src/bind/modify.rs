@@ -14,6 +14,7 @@ use super::scope::{self, Column};
 use super::select::lock_over;
 use super::sets::is_bare;
 use super::syntax::{self, each, inner, optional, required};
+use super::target::refuse_if_generated;
 use super::{Binder, Clause, Query, Typed};
 use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
 use crate::node::{
@@ -359,19 +360,7 @@ impl Binder<'_> {
                 (Some(ColumnDefault::Identity { .. }), OverridingKind::OverridingUserValue) => {
                     self.default_of(table, column)?
                 }
-                (
-                    Some(
-                        ColumnDefault::Identity { always: true, .. } | ColumnDefault::Generated(_),
-                    ),
-                    _,
-                ) => {
-                    let name = &column.name;
-                    bail!(
-                        GENERATED_ALWAYS,
-                        "cannot insert a non-DEFAULT value into column \"{name}\""
-                    )
-                }
-                _ => value,
+                _ => refuse_if_generated(column, false).map(|()| value)?,
             });
         }
         Ok(values)
@@ -406,31 +395,25 @@ impl Binder<'_> {
             self.require_on_column(table, position, Privileges::UPDATE)?;
             let (column, name) = (table.column(position), &target.name);
             let earlier = assignments.iter().position(|earlier| earlier.0 == position);
-            let value = match (value, &column.default, &target.indirection[..]) {
-                (
-                    Some(_),
-                    Some(
-                        ColumnDefault::Identity { always: true, .. } | ColumnDefault::Generated(_),
-                    ),
-                    _,
-                ) => {
-                    bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
-                }
-                (_, _, []) if earlier.is_some() => {
+            if value.is_some() {
+                refuse_if_generated(column, true)?;
+            }
+            let value = match (value, &target.indirection[..]) {
+                (_, []) if earlier.is_some() => {
                     bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"")
                 }
-                (None, _, []) => self.target_default(table, position, true)?,
-                (Some(value), _, []) => {
+                (None, []) => self.target_default(table, position, true)?,
+                (Some(value), []) => {
                     self.infer_domain(&value.expr, column.domain);
                     self.assign(value, name, &column.data_type)?
                 }
-                (Some(value), _, steps) => {
+                (Some(value), steps) => {
                     self.partly_set.push(of.column(position));
                     let old = Expr::Slot(of.column(position));
                     let old = earlier.map_or(old, |earlier| assignments.remove(earlier).1);
                     self.with_part(old.typed(column.data_type.clone()), name, steps, value)?.expr
                 }
-                (None, ..) => return Err(part_set_to_default()),
+                (None, _) => return Err(part_set_to_default()),
             };
             assignments.push((position, value));
         }
@@ -587,6 +570,11 @@ impl Binder<'_> {
         let mut known = self.conditions(&infer.where_clause, Clause::Plain("index predicates"))?;
         if known.iter().any(Expr::has_subquery) {
             bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in index predicate");
+        }
+        for (position, _) in table.live_columns() {
+            if known.iter().any(|it| it.reads(|slot| slot == of.column(position))) {
+                self.require_on_column(table, position, Privileges::SELECT)?;
+            }
         }
         known.iter_mut().try_for_each(simplify)?;
         let mut shapes = self.index_shapes(table)?;

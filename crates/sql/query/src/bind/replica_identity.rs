@@ -33,9 +33,9 @@ impl Binder<'_> {
             }
             Action::Insert { .. } => {}
             Action::Update(_) | Action::Delete | Action::Merge(_) => {
-                let subqueries = self.subqueries.iter().map(|it| &it.node);
-                let trees = subqueries.chain(self.ctes.iter().map(|it| &it.node)).chain([write]);
-                self.unfit_partitions.push(UnfitPartitions::new(of, refusals, trees));
+                let trees = self.ctes.iter().map(|it| &it.node).chain([write]);
+                let unfit = UnfitPartitions::new(of, refusals, &self.subqueries, trees);
+                self.unfit_partitions.push(unfit);
             }
         }
         Ok(())

@@ -214,6 +214,11 @@ impl Item {
     }
 }
 
+fn also_variable(name: &str) -> SqlError {
+    sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
+        .with_detail("It could refer to either a PL/pgSQL variable or a table column.")
+}
+
 pub fn record_of(catalog: &Catalog, columns: &[Column]) -> Arc<RecordType> {
     let field = |column: &Column| (column.name.clone(), column.value.data_type.clone());
     let collations = columns.iter().map(|it| it.value.collation.oid()).collect();
@@ -485,6 +490,16 @@ impl Binder<'_> {
             }
             let found =
                 part((self.variable(index, data_type), variables.domain(index)), &names[length..])?;
+            let present = &found.value.data_type;
+            if let [name] = names[length..]
+                && let Some(former) = variables.former_type(index, name, present)
+            {
+                let error = sql_error!(
+                    DATATYPE_MISMATCH,
+                    "type of field \"{name}\" ({present}) does not match that when preparing the plan ({former})"
+                );
+                return Ok(Some(Column::new(last, Operation::Fail(error).of([]).typed(former))));
+            }
             return Ok(Some(Column { value: self.with_present_columns(found.value), ..found }));
         }
         Ok(None)
@@ -513,14 +528,14 @@ impl Binder<'_> {
         let names = syntax::strings(&reference.fields);
         let last = names.last().copied().unwrap_or_default();
         if syntax::ends_with_star(&reference.fields) {
-            let item = self.find_item(&names)?.map(|item| item.whole_row(self.catalog));
+            let item = self.item_before_star(&names)?.map(|item| item.whole_row(self.catalog));
             let row = item
                 .or(self.find_variable(&names)?.map(|it| it.value))
                 .ok_or_else(|| self.missing_item(last))?;
             return Ok(Column::new(last, row));
         }
         if self.precedence() == Precedence::Variable
-            && let Ok(Some(variable)) = self.find_variable(&names)
+            && let Some(variable) = self.rival_variable(&names)?
         {
             return Ok(variable);
         }
@@ -552,14 +567,35 @@ impl Binder<'_> {
 
     /// For the name of a column.
     pub(super) fn refuse_if_also_variable(&self, names: &[&str]) -> Result<()> {
-        if matches!(self.find_variable(names), Ok(Some(_)))
-            && self.precedence() == Precedence::Neither
-        {
-            let name = names.join(".");
-            return Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")
-                .with_detail("It could refer to either a PL/pgSQL variable or a table column."));
+        if self.precedence() == Precedence::Neither && self.rival_variable(names)?.is_some() {
+            return Err(also_variable(&names.join(".")));
         }
         Ok(())
+    }
+
+    /// The variable that competes with a column for a name. A record hides a table of its own name, even if it lacks the field.
+    fn rival_variable(&self, names: &[&str]) -> Result<Option<Column>> {
+        match (self.find_variable(names), names) {
+            (Err(error), [record @ .., _]) if self.is_record_variable(record) => Err(error),
+            (found, _) => Ok(found.ok().flatten()),
+        }
+    }
+
+    fn is_record_variable(&self, names: &[&str]) -> bool {
+        let variables = self.variables.filter(|_| self.barrier.is_none());
+        matches!(variables.and_then(|it| it.resolve(names)), Some((_, Type::Record(_))))
+    }
+
+    /// The item that `qualifier.*` means, unless it means a record variable.
+    fn item_before_star(&self, qualifier: &[&str]) -> Result<Option<&Item>> {
+        let Some(item) = self.find_item(qualifier)? else { return Ok(None) };
+        match self.precedence() {
+            Precedence::Variable if self.is_record_variable(qualifier) => Ok(None),
+            Precedence::Neither if self.is_record_variable(qualifier) => {
+                Err(also_variable(&format!("{}.*", qualifier.join("."))))
+            }
+            _ => Ok(Some(item)),
+        }
     }
 
     /// PostgreSQL reads `item.name` as `name(item)` if there is no such column.
@@ -575,7 +611,7 @@ impl Binder<'_> {
     pub(super) fn star(&mut self, reference: &ast::ColumnRef) -> Result<Vec<Column>> {
         let qualifier = syntax::strings(&reference.fields);
         let columns: Vec<Column> = match qualifier.last() {
-            Some(_) => match self.find_item(&qualifier)? {
+            Some(_) => match self.item_before_star(&qualifier)? {
                 Some(item) => item.columns.clone(),
                 None => {
                     let row = self.column(reference)?.value;

@@ -209,6 +209,7 @@ impl Binder<'_> {
 
     /// What DEFAULT stands for in the target's column. A view's column has no default but its
     /// domain's. If it has none, an INSERT goes on to the table's, and an UPDATE stores NULL.
+    /// What the view has filled in reaches the table as a value like any other.
     pub(super) fn target_default(
         &mut self,
         table: &Table,
@@ -220,7 +221,8 @@ impl Binder<'_> {
         let is_settled = is_update || domain.is_some_and(|it| it.default.is_some());
         let view = self.level().target_view.as_ref();
         if is_settled && view.is_some_and(|it| it.exposed.contains(&position)) {
-            column.default.take_if(|it| !matches!(it, ColumnDefault::Generated(_)));
+            refuse_if_generated(&column, is_update)?;
+            column.default = None;
         }
         self.default_of(table, &column)
     }
@@ -255,6 +257,24 @@ impl Binder<'_> {
             Some(view) => view.columns.iter().map_while(|column| column.1).collect(),
             None => table.live_columns().map(|(position, _)| position).collect(),
         }
+    }
+}
+
+/// For a column that a statement gives a value.
+pub(super) fn refuse_if_generated(
+    column: &tidepool_catalog::Column,
+    is_update: bool,
+) -> Result<()> {
+    use ColumnDefault::{Generated, Identity};
+    let name = &column.name;
+    match column.default {
+        Some(Identity { always: true, .. } | Generated(_)) if is_update => {
+            bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
+        }
+        Some(Identity { always: true, .. } | Generated(_)) => {
+            bail!(GENERATED_ALWAYS, "cannot insert a non-DEFAULT value into column \"{name}\"")
+        }
+        _ => Ok(()),
     }
 }
 

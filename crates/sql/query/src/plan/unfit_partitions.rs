@@ -9,7 +9,7 @@ use tidepool_types::{Comparison, Result, SqlError, Type, Value};
 use super::partitions::test_in;
 use super::{implies, listed_values, simplify};
 use crate::expr::{Expr, Operation, Slot, Slots};
-use crate::node::{Kind, Node, TableSlots};
+use crate::node::{Kind, Node, Subquery, SubqueryForm, TableSlots};
 use crate::parse::with_room;
 use crate::partitions::{Partitions, Relation};
 
@@ -31,20 +31,41 @@ impl UnfitPartitions {
     pub fn new<'n>(
         of: &TableSlots,
         refusals: Vec<(ObjectId, SqlError)>,
+        subqueries: &'n [Subquery],
         trees: impl Iterator<Item = &'n Node>,
     ) -> UnfitPartitions {
         let (mut conditions, mut computed) = (Vec::new(), Vec::new());
         let mut free = Slots::from_iter(of.all());
-        for tree in trees {
+        let mut required = Slots::new();
+        // PostgreSQL may turn `IN (VALUES ...)` into a list, by which it prunes.
+        let all = subqueries.iter().map(|it| (&it.node, false)).chain(trees.map(|it| (it, true)));
+        for (tree, joins_values) in all {
             tree.for_each(&mut |node| match &node.kind {
                 Kind::Filter(own) => conditions.extend_from_slice(own),
                 Kind::Join(join) => conditions.extend_from_slice(&join.conditions),
-                Kind::Project(columns) => computed.extend(columns.iter().rev()),
+                Kind::Project(columns) => {
+                    computed.extend(columns.iter().rev().map(|it| (&it.0, &it.1)))
+                }
+                Kind::Values { rows, outputs } => match &rows[..] {
+                    [only] => computed.extend(outputs.iter().zip(only)),
+                    _ if joins_values => free.extend(outputs),
+                    _ => {}
+                },
                 Kind::Scan(scan) if scan.of.table.partitioning.is_none() => {
-                    free.extend(scan.of.all())
+                    free.extend(scan.of.all());
+                    let columns = scan.of.table.live_columns().filter(|it| it.1.not_null);
+                    required.extend(columns.map(|it| scan.of.column(it.0)));
+                }
+                Kind::Scan(scan)
+                    if scan.of.partitions.as_ref().is_none_or(|it| it.leaves.is_empty()) =>
+                {
+                    conditions.push(Expr::Constant(false.into()))
                 }
                 _ => {}
             });
+        }
+        if is_small(&conditions) {
+            conditions = conditions.into_iter().map(|it| as_joined(it, subqueries)).collect();
         }
         // A view gives the table's columns new slots. Each node has come before its inputs.
         for (slot, value) in computed.into_iter().filter(|it| it.1.size() <= MAX_SIZE) {
@@ -54,6 +75,12 @@ impl UnfitPartitions {
                 });
             }
         }
+        // PostgreSQL knows the answer to such a test.
+        let is_tested = |slot: Slot| {
+            let test = Expr::Slot(slot).null_test();
+            conditions.iter().any(|it| it.any(&mut |part| *part == test))
+        };
+        free.retain(|&slot| !(required.contains(&slot) && is_tested(slot)));
         UnfitPartitions { of: of.clone(), refusals, conditions, free }
     }
 
@@ -89,7 +116,7 @@ impl UnfitPartitions {
         let reads = |it: &Expr, columns: &[u16]| {
             it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot))
         };
-        // IN and EXISTS become joins, through which constants pass.
+        // Constants may pass through what PostgreSQL can turn into a join.
         if conditions
             .iter()
             .any(|it| it.reads(|slot| it.subquery().is_some() || !self.free.contains(&slot)))
@@ -153,6 +180,23 @@ impl UnfitPartitions {
     }
 }
 
+/// With each IN and EXISTS that must hold as the conditions of its join. The subquery's own are gathered apart.
+fn as_joined(condition: Expr, subqueries: &[Subquery]) -> Expr {
+    match (condition.subquery().map(|id| &subqueries[id]), condition) {
+        (_, Expr::Apply(joint @ (Operation::And | Operation::Or), parts)) => {
+            joint.of(Vec::from_iter(parts.into_iter().map(|it| as_joined(it, subqueries))))
+        }
+        (Some(Subquery { form: SubqueryForm::Exists, .. }), _) => Expr::TRUE,
+        (Some(subquery), test) if subquery.is_membership() => {
+            let pairs = test.arguments().iter().zip(&subquery.outputs);
+            Operation::And.of(Vec::from_iter(pairs.map(|(operand, &output)| {
+                Operation::Compare(Comparison::Equal).of([operand.clone(), Expr::Slot(output)])
+            })))
+        }
+        (_, other) => other,
+    }
+}
+
 fn is_small(conditions: &[Expr]) -> bool {
     conditions.len() <= MAX_SIZE && conditions.iter().map(Expr::size).sum::<usize>() <= MAX_SIZE
 }
@@ -195,7 +239,9 @@ fn without_not(condition: Expr) -> Expr {
         Expr::Apply(joint @ (And | Or), parts) => {
             joint.of(Vec::from_iter(parts.into_iter().map(without_not)))
         }
+        _ if let Some(inner) = without_truth_test(&condition) => without_not(inner),
         Expr::Apply(Not, ref inner) => match &inner[0] {
+            tested if let Some(inner) = without_truth_test(tested) => without_not(inner.negated()),
             Expr::Apply(Not, twice) => without_not(twice[0].clone()),
             Expr::Apply(And, parts) => Or.of(all(parts)),
             Expr::Apply(Or, parts) => And.of(all(parts)),
@@ -206,6 +252,16 @@ fn without_not(condition: Expr) -> Expr {
         _ if let Some(spelled) = spelled_out(&condition) => spelled,
         _ => condition,
     }
+}
+
+/// `c = true` is `c`, and `c = false` its negation.
+fn without_truth_test(condition: &Expr) -> Option<Expr> {
+    condition.comparisons().find_map(|it| match it {
+        (inner @ Expr::Apply(..), Comparison::Equal, Expr::Constant(Value::Bool(holds))) => {
+            Some(if *holds { inner.clone() } else { inner.clone().negated() })
+        }
+        _ => None,
+    })
 }
 
 /// A comparison with ANY or ALL of a short list, as one for each value.

@@ -47,7 +47,7 @@ impl TableWriter {
             let is_settled = old.is_some_and(|old| {
                 let was_unchecked =
                     key.deferrable && host.catalog_session().withdraw_check(key.id, old.at);
-                !was_unchecked && is_same(old.values, values, &key.columns)
+                !was_unchecked && !old.may_be_orphan && is_same(old.values, values, &key.columns)
             });
             if let Some(new) = new.filter(|_| !is_settled)
                 && let Some(reference) = key.values_to_check(new.values)
@@ -126,6 +126,13 @@ impl TableWriter {
             false => self.agenda.add_check(obligation),
         }
     }
+}
+
+/// PostgreSQL checks a row that its transaction has written at each update, even if the key stays. Here that is done only where it
+/// is apt to fail: in a trigger, which may run before the check of the earlier write, and under a key that is NOT VALID.
+pub(super) fn may_be_orphan(host: &dyn Host, table: &Table, row: &RowKey) -> bool {
+    table.foreign_keys.iter().any(|key| !key.validated || host.is_in_trigger())
+        && host.transaction().has_written_since(row, 0)
 }
 
 pub(super) fn is_same(old: &[Value], new: Option<&[Value]>, columns: &[u16]) -> bool {
@@ -231,7 +238,13 @@ impl Cascades {
         // The default may be the very key that has gone, and so may the new key once it is rounded
         // to the child's type. A trigger may have kept a child too.
         if has_stayed || !link.child.triggers.is_empty() {
-            agenda.add_check(orphaned);
+            if action == ReferentialAction::SetDefault {
+                // PostgreSQL does so within the action, before any trigger that might mend it.
+                let session = host.catalog_session();
+                session.check_references(&transaction, &[orphaned], host.context()).await?;
+            } else {
+                agenda.add_check(orphaned);
+            }
         }
         writer.end();
         Ok(())

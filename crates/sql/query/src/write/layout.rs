@@ -298,6 +298,11 @@ impl TableLayout {
         self.table.indexes.iter().zip(&self.indexes).filter(|it| it.1.is_doubtful).map(|it| it.0)
     }
 
+    /// Whether it can't be rebuilt to compare as its class does, since a foreign key finds parents by it.
+    pub fn is_held_by_foreign_key(&self, index: &Index) -> bool {
+        index.ignores_a_class() && self.referenced_by.iter().any(|it| it.1.parent_index == index.id)
+    }
+
     /// Such an index can't tell whether a row collides. One that keeps its entry need not ask.
     #[cold]
     fn refuse_doubtful_constraints(&self, is_set: &dyn Fn(u16) -> bool) -> Result<()> {
@@ -308,19 +313,28 @@ impl TableLayout {
                     || table.triggers.iter().any(|it| it.before && it.for_each_row))
         };
         let mut indexes = table.indexes.iter().zip(&self.indexes);
-        let Some((Index { name, .. }, shape)) =
+        let Some((index @ Index { name, .. }, shape)) =
             indexes.find(|it| it.1.is_doubtful && is_asked(&it.0))
         else {
             return Ok(());
         };
-        let (fault, hint) =
-            match shape.parts.iter().chain(&shape.predicate).any(Expr::follows_styles) {
-                true => ("depends on each writer's DateStyle or IntervalStyle", "Define it anew."),
-                false => (
-                    "is from an earlier release, and may not tell which rows collide",
-                    "Rebuild it with REINDEX, under the application's role and settings.",
-                ),
-            };
+        let (fault, hint) = match shape
+            .parts
+            .iter()
+            .chain(&shape.predicate)
+            .any(Expr::follows_styles)
+        {
+            true => ("depends on each writer's DateStyle or IntervalStyle", "Define it anew."),
+            false => (
+                "is from an earlier release, and may not tell which rows collide",
+                match self.is_held_by_foreign_key(index) {
+                    true => {
+                        "Make its foreign keys refer to a unique index that names no operator class, and then run REINDEX."
+                    }
+                    false => "Rebuild it with REINDEX, under the application's role and settings.",
+                },
+            ),
+        };
         Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "index \"{name}\" {fault}")
             .with_hint(hint))
     }

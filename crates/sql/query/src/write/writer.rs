@@ -11,6 +11,7 @@ use tidepool_catalog::{Departure, Index, IndexEntry, ObjectId, Upkeep, already_m
 use tidepool_txn::{EngineError, LockMode, LockUse, RowKey};
 use tidepool_types::{Result, Value};
 
+use super::foreign_keys::may_be_orphan;
 use super::triggers::Occasion;
 use super::{Agenda, TableLayout};
 use super::{NoPolicy, RowPolicy};
@@ -44,6 +45,14 @@ pub struct TableWriter {
 pub(super) struct Version<'a> {
     pub at: &'a RowKey,
     pub values: &'a [Value],
+    /// It is being updated, and may lack a parent. See [`may_be_orphan`].
+    pub may_be_orphan: bool,
+}
+
+impl<'a> Version<'a> {
+    fn new(at: &'a RowKey, values: &'a [Value]) -> Self {
+        Version { at, values, may_be_orphan: false }
+    }
 }
 
 impl TableWriter {
@@ -253,7 +262,7 @@ impl TableWriter {
             }
         }
         let at = RowKey { tree: table.tree, key };
-        self.written(host, Event::Insert, None, Some(Version { at: &at, values: row })).await?;
+        self.written(host, Event::Insert, None, Some(Version::new(&at, row))).await?;
         Ok(at.key)
     }
 
@@ -390,6 +399,7 @@ impl TableWriter {
             .validate_columns(host, new, &is_set, &|column| checked.contains(&column), policy)
             .await?;
 
+        let may_be_orphan = may_be_orphan(host, table, &at);
         let differs = |&position: &u16| old[usize::from(position)] != new[usize::from(position)];
         let moved = if table.key_columns().iter().any(differs) { table.key_of(new)? } else { None };
         match moved.clone() {
@@ -430,8 +440,8 @@ impl TableWriter {
             }
         }
         let moved = moved.map(|key| RowKey { tree: table.tree, key });
-        let old = Version { at: &at, values: old };
-        let new = Version { at: moved.as_ref().unwrap_or(&at), values: new };
+        let old = Version { at: &at, values: old, may_be_orphan };
+        let new = Version::new(moved.as_ref().unwrap_or(&at), new);
         self.written(host, Event::Update, Some(old), Some(new)).await.map(|()| true)
     }
 
@@ -469,7 +479,7 @@ impl TableWriter {
                 self.remove_entry(host, index, entry).await?;
             }
         }
-        let old = Version { at: &at, values: old };
+        let old = Version::new(&at, old);
         self.written(host, Event::Delete, Some(old), None).await.map(|()| true)
     }
 

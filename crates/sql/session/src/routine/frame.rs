@@ -9,9 +9,12 @@ use tidepool_query::{
 };
 use tidepool_txn::{Source, TableLock};
 use tidepool_types::{
-    Array, Cast, CastContext, Context, RecordType, Result, SqlError, Type, Value, bail, sql_error,
+    Array, Cast, CastContext, Context, RecordType, Result, SqlError, SqlState, Type, Value, bail,
+    sql_error,
 };
 
+use super::field_types::FieldsRead;
+use super::machine::is_fit_result;
 use super::program::{Bound, Expr, Fragment, Namespace, Routine, Slot, Sql, Target, Variable};
 use super::readings::Dependent;
 use crate::definitions::Definitions;
@@ -43,6 +46,9 @@ struct Resolver<'a> {
     namespace: Namespace,
     types: &'a [Type],
     shapes: RefCell<Vec<(Slot, Type)>>,
+    fields: RefCell<Vec<(Slot, String, Type)>>,
+    /// Those of the session's first binding.
+    first_fields: Option<Rc<FieldsRead>>,
 }
 
 impl Resolver<'_> {
@@ -73,6 +79,16 @@ impl Variables for Resolver<'_> {
 
     fn precedence(&self) -> Precedence {
         self.routine.precedence
+    }
+
+    fn former_type(&self, slot: Slot, field: &str, present: &Type) -> Option<Type> {
+        let is_record = |slot: &Slot| self.routine.variables[*slot].data_type == Type::RECORD;
+        // PostgreSQL compiles a function for each type of row that it is passed.
+        if !is_record(&slot) || self.routine.inputs.iter().any(is_record) {
+            return None;
+        }
+        self.fields.borrow_mut().push((slot, field.to_owned(), present.clone()));
+        self.first_fields.as_ref()?.other_type(slot, field, present).cloned()
     }
 
     fn collation(&self, slot: Slot) -> Option<tidepool_catalog::Collation> {
@@ -143,12 +159,15 @@ impl<'call> Frame<'call> {
         if self.stamp == catalog.stamp() {
             return;
         }
-        let renew = |variable: &Variable| {
+        let renew = |(slot, variable): (Slot, &Variable)| {
+            if *self.declared(slot) == Type::RECORD {
+                return Type::RECORD;
+            }
             let named = variable.relation.as_ref().and_then(|it| catalog.relation_in(it.0, &it.1));
             let row = named.and_then(|relation| catalog.row_type_of(relation.id()));
             row.unwrap_or_else(|| catalog.renewed(&variable.data_type))
         };
-        let mut renewed = Vec::from_iter(self.routine.variables.iter().map(renew));
+        let mut renewed = Vec::from_iter(self.routine.variables.iter().enumerate().map(renew));
         renewed.push(catalog.renewed(&self.routine.result));
         for (value, of) in self.values.iter_mut().zip(&renewed) {
             if let Some(relabelled) = catalog.relabelled(value, of) {
@@ -198,11 +217,17 @@ impl<'call> Frame<'call> {
         let fits = bound.basis.catalog == self.stamp
             && (bound.has_all_shapes || self.renewed.is_empty())
             && bound.shapes.iter().all(|(slot, shape)| self.type_of(*slot) == *shape)
-            && bound.reading.as_ref().is_none_or(|own| own.agrees_with(&self.reading_of(fragment)));
+            && bound.reading.as_ref().is_none_or(|own| own.agrees_with(&self.reading_of(fragment)))
+            && self.has_first_types(fragment, bound);
         if fits && bound.reading.is_some() {
             self.keep_reading(fragment, &bound.value);
         }
         fits.then(|| bound.value.clone())
+    }
+
+    fn has_first_types<Syntax, T>(&self, fragment: &Fragment<Syntax, T>, bound: &Bound<T>) -> bool {
+        let read = fragment.identity.zip(bound.fields.as_ref());
+        read.is_none_or(|(id, read)| self.session.calls.field_types.admit(id, read))
     }
 
     /// PostgreSQL binds a function in SQL for each statement that calls it, and a fragment of
@@ -238,30 +263,38 @@ impl<'call> Frame<'call> {
         let types: Vec<_> = (0..self.values.len()).map(|slot| self.type_of(slot)).collect();
         let (routine, namespace) = (self.routine, fragment.namespace);
         let catalog = &self.session.catalog.last_seen();
+        let basis = self.session.binder.last_basis();
+        let first_fields =
+            fragment.identity.and_then(|id| self.session.calls.field_types.first(id, basis));
+        let (shapes, fields) = Default::default();
         let resolver =
-            Resolver { routine, catalog, namespace, types: &types, shapes: RefCell::default() };
+            Resolver { routine, catalog, namespace, types: &types, shapes, fields, first_fields };
         let environment =
             self.session.binder.environment_with(Some(self.reading_of(fragment).into()));
         let value = bind(self.session, &environment, &types, &resolver);
-        let mut shapes = resolver.shapes.into_inner();
-        if let (Err(_), Some((slot, _))) = (&value, shapes.last().filter(|it| it.1 == Type::RECORD))
+        let (mut shapes, fields) = (resolver.shapes.into_inner(), resolver.fields.into_inner());
+        if value.as_ref().is_err_and(|it| it.state != SqlState::AMBIGUOUS_COLUMN)
+            && let Some((slot, _)) = shapes.last().filter(|it| it.1 == Type::RECORD)
         {
             return Err(self.unassigned(*slot));
         }
         let value = value?;
-        let basis = self.session.binder.last_basis();
         let reading = environment.reading.filter(|it| it.was_used());
         if reading.is_some() {
             self.keep_reading(fragment, &value);
         }
         let has_all_shapes = !self.renewed.is_empty();
         if has_all_shapes {
-            let may_change = |of: &Type| matches!(of, Type::Record(Some(_)) | Type::Array(_));
+            let may_change = |of: &Type| matches!(of, Type::Record(_) | Type::Array(_));
             shapes
                 .extend(types.into_iter().enumerate().filter(|it| may_change(self.declared(it.0))));
         }
-        let bound = Bound { value: value.clone(), basis, shapes, has_all_shapes, reading };
-        fragment.bound.replace(Some(bound));
+        let fields = (!fields.is_empty()).then(|| Rc::new(FieldsRead { basis, fields }));
+        let bound = Bound { value: value.clone(), basis, shapes, has_all_shapes, fields, reading };
+        // One that fails where it reads a field is of no use to other sessions.
+        if self.has_first_types(fragment, &bound) {
+            fragment.bound.replace(Some(bound));
+        }
         Ok(value)
     }
 
@@ -382,7 +415,27 @@ impl<'call> Frame<'call> {
             return self.evaluate(expr).await;
         }
         let (value, from) = Box::pin(self.evaluate_typed(expr)).await?;
-        self.convert(value, &from, &self.declared(slot).clone()).await
+        self.convert_for(slot, value, &from).await
+    }
+
+    async fn convert_for(&mut self, slot: Slot, value: Value, from: &Type) -> Result<Value> {
+        if let Value::Record(record) = &value {
+            self.make_way_for(slot, &record.of);
+        }
+        self.convert(value, from, &self.declared(slot).clone()).await
+    }
+
+    /// NEW and OLD are plain records in PostgreSQL. Here one becomes so when it is to take a row unlike its table's, and says so.
+    fn make_way_for(&mut self, slot: Slot, row: &RecordType) -> bool {
+        if !self.routine.trigger_rows.contains(&slot) || is_fit_result(row, self.declared(slot)) {
+            return false;
+        }
+        if self.renewed.is_empty() {
+            let variables = self.routine.variables.iter().map(|it| &it.data_type);
+            self.renewed = variables.chain([&self.routine.result]).cloned().collect();
+        }
+        self.renewed[slot] = Type::RECORD;
+        true
     }
 
     /// Stores a value that already has the variable's type.
@@ -404,7 +457,7 @@ impl<'call> Frame<'call> {
 
     pub async fn assign(&mut self, target: &Target, value: Value, from: &Type) -> Result<()> {
         if target.field.is_none() && target.subscript.is_none() {
-            let value = self.convert(value, from, &self.declared(target.slot).clone()).await?;
+            let value = self.convert_for(target.slot, value, from).await?;
             return self.set(target.slot, value).await;
         }
         let subscript = match &target.subscript {
@@ -522,10 +575,13 @@ impl<'call> Frame<'call> {
     pub async fn assign_row_as(
         &mut self,
         targets: &[Target],
-        row_type: Option<Type>,
+        mut row_type: Option<Type>,
         shape: &Arc<RecordType>,
         row: Option<Vec<Value>>,
     ) -> Result<()> {
+        if row_type.is_some() && self.make_way_for(targets[0].slot, shape) {
+            row_type = Some(Type::RECORD);
+        }
         let has_row = row.is_some();
         let row = row.unwrap_or_else(|| vec![Value::Null; shape.fields.len()]);
         if let Some(declared) = &row_type {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidepool_query::ast::FetchDirection;
 use tidepool_query::{Command, Host, NodeEnum};
-use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Value, bail};
+use tidepool_types::{RecordType, Result, SqlError, SqlState, Type, Typmod, Value, bail};
 
 use super::frame::{Frame, shape_of};
 use super::program::{Address, Count, Expr, Handler, Instruction, Operation, Query, Slot, Target};
@@ -714,6 +714,7 @@ impl<'call> Machine<'call> {
             return Ok(value);
         }
         match &value {
+            Value::Record(_) if self.frame.routine.ignores_result => Ok(Value::Null),
             Value::Record(record) if !is_fit_result(&record.of, result) => {
                 bail!(DATATYPE_MISMATCH, "returned record type does not match expected record type")
             }
@@ -757,9 +758,7 @@ impl<'call> Machine<'call> {
             (None, Type::Record(Some(wanted))) if routine.is_sql => {
                 shape.fields.len() == wanted.fields.len()
             }
-            (None, Type::Record(wanted)) => {
-                wanted.as_ref().is_none_or(|it| fit(&shape.fields, &it.fields))
-            }
+            (None, Type::Record(wanted)) => wanted.as_ref().is_none_or(|it| fit(&shape, it)),
             (None, _) => false,
         };
         if !fits {
@@ -922,12 +921,18 @@ fn returns_no_data() -> SqlError {
 }
 
 /// A row of the result's own table fits, whatever columns that had when it was read.
-fn is_fit_result(row: &RecordType, result: &Type) -> bool {
+pub(super) fn is_fit_result(row: &RecordType, result: &Type) -> bool {
     row.is_of_relation() && row.oid == result.oid()
-        || result.fields().is_none_or(|wanted| fit(&row.fields, wanted))
+        || !matches!(result, Type::Record(Some(wanted)) if !fit(row, wanted))
 }
 
-/// Whether rows with these fields can be returned as rows with those.
-fn fit<Name>(given: &[(Name, Type)], wanted: &[(Name, Type)]) -> bool {
-    given.len() == wanted.len() && given.iter().zip(wanted).all(|(a, b)| a.1.same_as(&b.1))
+/// Whether such rows can be returned as those. Nothing is cast, rounded or cut for that.
+fn fit(given: &RecordType, wanted: &RecordType) -> bool {
+    let fits = |at: usize| {
+        let (from, to) = (&given.fields[at].1, &wanted.fields[at].1);
+        // A domain's modifier is not its column's, and output parameters have none.
+        let is_free = wanted.is_anonymous() || wanted.domain_of_field(at).is_some();
+        from.same_as(to) && (is_free || [Typmod::NONE, from.typmod()].contains(&to.typmod()))
+    };
+    given.fields.len() == wanted.fields.len() && (0..wanted.fields.len()).all(fits)
 }

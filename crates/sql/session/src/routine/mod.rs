@@ -9,6 +9,7 @@ pub(crate) mod cache;
 mod compiler;
 mod constants;
 mod domains;
+mod field_types;
 mod frame;
 mod machine;
 mod program;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use cache::RoutineCache;
 use compiler::Compiler;
 pub(crate) use constants::Constants;
+pub(crate) use field_types::FieldTypes;
 use frame::Frame;
 pub(crate) use machine::LentLoops;
 use machine::Machine;
@@ -62,8 +64,7 @@ const TRIGGER_VARIABLES: [(&str, Type); 9] = [
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Firing {
     table: ObjectId,
-    /// The trigger, if it has transition tables.
-    naming: Option<ObjectId>,
+    trigger: Option<ObjectId>,
 }
 
 impl Session {
@@ -240,8 +241,8 @@ impl Session {
             .function(trigger.function)
             .ok_or_else(|| SqlError::internal("no trigger function"))?;
         let elements: Vec<Value> = trigger.arguments.iter().map(Value::from).collect();
-        let naming = table.transition(trigger.id).map(|_| trigger.id);
-        let (rows, tables) = if naming.is_some() {
+        let firing = Firing { table: table.id, trigger: Some(trigger.id) };
+        let (rows, tables) = if table.transition(trigger.id).is_some() {
             ([Value::Null, Value::Null], Some([new, old]))
         } else {
             ([new, old], None)
@@ -269,7 +270,7 @@ impl Session {
         // The trigger's author has chosen the function and its arguments.
         let author = trigger.author.unwrap_or(table.access.owner);
         let result = tidepool_query::as_code_of(Some(author), self, async |session| {
-            session.call(function, arguments, Some(Firing { table: table.id, naming }), false).await
+            session.call(function, arguments, Some(firing), false).await
         })
         .await;
         self.calls.trigger_depth -= 1;
@@ -334,10 +335,13 @@ impl Session {
         let environment = self.environment();
         let mut compiler =
             Compiler::new(body, &environment, Routine::new("inline_code_block".to_owned()))?;
-        compiler.routine.identity = Some(FxBuildHasher.hash_one((body, self.statement_began)));
+        let identity = FxBuildHasher.hash_one((body, self.statement_began));
+        compiler.routine.identity = Some(identity);
         compiler.routine.found = compiler.declare("found", None, Type::Bool);
         compiler.body().map_err(without_position)?;
-        self.run_routine(&compiler.routine, Vec::new(), may_commit).await.map(drop)
+        let outcome = self.run_routine(&compiler.routine, Vec::new(), may_commit).await;
+        self.calls.field_types.forget_routine(identity);
+        outcome.map(drop)
     }
 
     fn routine(&self, function: &Function, table: Option<Firing>) -> Result<Rc<Routine>> {
@@ -448,7 +452,14 @@ fn compile(
     let mut passed = function.parameters.iter().map(|it| &it.data_type).chain([&result]);
     let mut routine = Routine {
         identity: (!is_sql).then(|| {
-            FxBuildHasher.hash_one((function.id, table, &function.body, &function.settings))
+            let instance = (&function.instance, function.collation);
+            FxBuildHasher.hash_one((
+                function.id,
+                table,
+                instance,
+                &function.body,
+                &function.settings,
+            ))
         }),
         is_sql,
         // A trigger's table is locked by the statement that fires it.
@@ -496,9 +507,15 @@ fn compile(
         for (name, data_type) in
             rows.into_iter().chain(TRIGGER_VARIABLES).chain([("tg_argv", Type::Text.array())])
         {
-            compiler.declare(name, label, data_type);
+            let is_row = matches!(data_type, Type::Record(_));
+            let slot = compiler.declare(name, label, data_type);
+            compiler.routine.trigger_rows.extend(is_row.then_some(slot));
         }
-        let names = table.and_then(|it| catalog.table(it.table)?.transition(it.naming?));
+        let of_trigger = table.and_then(|it| it.trigger.zip(catalog.table(it.table)));
+        compiler.routine.ignores_result = of_trigger.is_some_and(|(id, table)| {
+            table.triggers.iter().any(|it| it.id == id && !it.for_each_row)
+        });
+        let names = table.and_then(|it| catalog.table(it.table)?.transition(it.trigger?));
         for name in names.into_iter().flat_map(|it| [&it.new, &it.old]) {
             let name = name.as_deref().map(tidepool_query::transition_variable).unwrap_or_default();
             let slot = compiler.declare(&name, label, result.clone().array());
@@ -575,6 +592,8 @@ impl Routine {
             outputs: Vec::new(),
             output_domains: Vec::new(),
             transition_tables: Vec::new(),
+            trigger_rows: Vec::new(),
+            ignores_result: false,
             found: 0,
             result: Type::Void,
             result_domain: None,

@@ -51,6 +51,10 @@ pub(crate) struct Routine {
     /// Those of the output parameters, if they make a row and any has one.
     pub(super) output_domains: Vec<Option<ObjectId>>,
     pub(super) transition_tables: Vec<Slot>,
+    /// NEW and OLD, if it is a trigger's.
+    pub(super) trigger_rows: Vec<Slot>,
+    /// It is a statement's trigger, which may return any row.
+    pub(super) ignores_result: bool,
     pub(super) found: Slot,
     /// Of one row, if it returns a set.
     pub(super) result: Type,
@@ -116,6 +120,8 @@ pub(super) struct Bound<Value> {
     pub shapes: Vec<(Slot, Type)>,
     /// Whether the variables of tables' row types are among those, as for a frame that has followed DDL.
     pub has_all_shapes: bool,
+    /// If it reads any field of those.
+    pub fields: Option<Rc<super::field_types::FieldsRead>>,
     /// If it has a date or time that another session might read otherwise.
     pub reading: Option<Rc<tidepool_query::Reading>>,
 }

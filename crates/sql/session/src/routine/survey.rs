@@ -72,7 +72,7 @@ impl Session {
     ) -> Vec<Vec<SqlError>> {
         let routine = match super::compile(
             function,
-            table.map(|table| super::Firing { table, naming: None }),
+            table.map(|table| super::Firing { table, trigger: None }),
             &self.environment(),
         ) {
             Ok(routine) => routine,
