@@ -34,9 +34,9 @@ impl Pool {
         let checkpoints = &mut self.checkpoints;
         // The watermark is a mark that thousands of pages can share. Only a replay lies below it.
         let mark = match timestamp {
-            // A newcomer has yet to hear of it.
+            // A newcomer has yet to hear of it. Until it has, no log is trimmed past the start of this epoch.
             Some(timestamp)
-                if checkpoints.watermark == Timestamp::ZERO && timestamp.epoch() >= site.era =>
+                if checkpoints.watermark == Timestamp::ZERO && timestamp.epoch() >= site.epoch =>
             {
                 Timestamp::start_of(timestamp.epoch())
             }
