@@ -11,8 +11,8 @@ answers none before a message has gone out and come back, or it may answer that 
 | Option | |
 |---|---|
 | Each request waits for a grant that was asked for after it arrived | Sound, and needs no clock. Built, and measured below. Not kept. |
-| The same, but only before answers that no logged commit has vouched for | It would spare pipelined transfers, and neither reads nor interactive transactions. Not built. |
-| A peer's answer counts as that proof | It would spread the load. But the peer may have been paused and evicted too, and a lone node has none. Not built. |
+| The same, but only before answers that no logged commit has vouched for | It would spare pipelined transfers, and neither reads nor interactive transactions. Built later. |
+| A peer's answer counts as that proof | It would spread the load. But the peer may have been paused and evicted too, and a lone node has none. Built later. |
 | The lease also runs by the time of day | [Kept](bugs/lease-ignored-the-time-of-day.md). It is nearly free, and helps only from the moment at which the guest's time of day is set right. |
 | The process's own clock takes in each step of the time of day | One place, but every timeout would fire at an operator's step, and a store would count leases out early. Not built. |
 
@@ -27,4 +27,44 @@ Requests a second, in two runs of 3 s each, with three nodes and three stores of
 | Interactive transfers | 2,000 and 2,600 | 130 and 740 |
 
 The runs differ widely, and a lighter message would do better. But the shape stays: the same three voters are then on the path of every request of every node, and a
-voter that is slow delays them all. The brief asks for a lease, and for a rate that grows with the nodes. If stopped clocks are to be covered, start from the second option.
+voter that is slow delays them all. The brief asks for a lease, and for a rate that grows with the nodes.
+
+## Confirmations
+
+That left a wrong answer open, so the second and third options were built together (`compute/node/src/confirmation`). The third's flaw is mended by
+asking only a peer that has a lease and is on *another machine*, by the kernel's boot id.
+
+- Each frame says when it was made, and echoes the peer's latest such time: 16 bytes. So a statement that reaches another node needs nothing more. Nor does a commit.
+- Any other answer waits for the next exchange. The question rides on a frame that goes anyway, or else goes to the nearest peer, whose link's reader answers without a shard.
+- A node without such a peer asks its log's stores, which answer without a sync. One such question is in flight for the whole node.
+- The voters are never asked, but each ordinary renewal counts too. So a guarantor that dies costs a wait of some 40 ms, and nothing need be sent again.
+- Where most voters are on the node's machine, no one can evict it while that is frozen. Another node of the machine then stands in, so that benchmarks pay what a real cluster does.
+
+| Also weighed | |
+|---|---|
+| Wait in each check of the lease | A pipeline would wait once for each statement, and each new path would have to remember it. At the socket it is once for each write. |
+| Fail only the statement | Its output may follow a SET or a commit that can't be taken back. So the connection ends. |
+| Spare an UPDATE of a row that the transaction holds | Its count can't be told from one that rests on the cache. Only BEGIN, ROLLBACK and refusals are spared. |
+| A switch | It would only turn a promise off, so there is none. |
+
+**The cost.** Release builds on 32 cores, three runs of 3 s each: medians, with ranges. The host kept 7 to 167 core-seconds from each whole run, so only the large differences
+mean anything. Six nodes have three threads each, and the lone one 16. CPU is the nodes' and the stores', in µs.
+
+| | Thousands a second, without | With | CPU without | With |
+|---|---|---|---|---|
+| Pipelined transfers, 384 clients | 51 (48 to 70) | 56 (29 to 64) | 262 | 270 |
+| Interactive transfers, 384 | 27 (12 to 35) | 34 (28 to 35) | 526 | 473 |
+| An ORM's transfers, 384 | 9.9 (9.8 to 10.6) | 15 (8.9 to 17) | 1,299 | 1,055 |
+| Interactive transfers, 1 | 0.50 (0.50 to 0.57) | 0.39 (0.39 to 0.52) | 2,563 | 3,605 |
+| Reads by key, 384 | 277 (275 to 377) | 301 (192 to 308) | 56 | 53 |
+| Reads by key, 24 | 107 (90 to 114) | 61 (55 to 63) | 104 | 170 |
+| Reads by key, 1 | 3.0 (2.6 to 3.3) | 2.8 (1.8 to 2.8) | 425 | 436 |
+| A lone node's reads, 384 | 242 (237 to 273) | 268 (112 to 271) | 55 | 54 |
+| The same, 24 | 84 (79 to 103) | 31 (29 to 39) | 77 | 186 |
+| The same, 1 | 4.5 (4.3 to 4.8) | 2.3 (2.1 to 2.7) | 220 | 644 |
+
+With many clients the cost is lost in the noise: seven reads share a frame, and a lone node makes one write for 40. Transfers gain no frame that shows.
+Few clients that read from memory pay a whole round trip each, which no design can avoid. A lone node's pay one and a half, since they wait for the question in flight. Two in flight were not tried.
+
+**Wrong guess.** That the simulator's stopped clocks would find a stale answer by themselves, once SQL's checks were on. In 17 seeds they found none, probably because a frozen node's clients soon wait for
+some other node. An ambush that asks for a row which the session holds finds it in about every second seed.
