@@ -31,7 +31,7 @@ fn what_cannot_be_confirmed_is_replaced_by_a_refusal_that_is_true() {
             "DO $$ BEGIN RAISE NOTICE 'x'; PERFORM pg_sleep(0.01); EXCEPTION WHEN OTHERS THEN END $$",
             "FATAL 57P03",
         ),
-        ("SELECT pg_advisory_lock(1)", "BEGIN", "FATAL 57P03"),
+        ("SELECT pg_advisory_lock(1)", "BEGIN", "FATAL 57P01"),
         ("", "BEGIN; INSERT INTO t VALUES (1); COMMIT; SELECT FROM t", "FATAL 08007"),
     ] {
         let (server, mut client) = unconfirmed(preparation);
