@@ -36,7 +36,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [No slow mode at hot rows](no-slow-mode.md)
 - [A mark says that a row was written under FOR UPDATE](seized-rows.md)
 - [No statement may cost its node the lease](huge-commits.md)
-- [A switch for every shortcut, and a verdict on four](a-switch-for-every-shortcut.md)
+- [A switch for every shortcut, and the first verdicts](a-switch-for-every-shortcut.md)
 - [A whole day: the convoy was not where we looked](a-whole-day.md)
 
 ## Pages and the shared cache

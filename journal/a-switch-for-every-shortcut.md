@@ -1,4 +1,4 @@
-# A switch for every shortcut, and a verdict on four
+# A switch for every shortcut, and the first verdicts
 
 **Problem.** Each gain on the transaction path had added a special case. Most had been timed once, for two seconds, on a host that changed rates by more than they did.
 Four had shown little or nothing, and a review proposed to delete them. Thresholds of load chose protocols too, so a small test and a payday ran different code.
@@ -54,19 +54,50 @@ Three switches were turned where their shortcut was never taken. They "gained" 0
 
 "1 ms" is added to every round trip. An `outbox` transfer is two commits.
 
+## The others, on a bad host
+
+The same build and method, but the host kept 4 to 21% of the time. Single pairs differ by half, and two turns with a switch off hardly committed at all, which we did not trace.
+**Believe only the gains in bold.**
+
+| Shortcut | Case, clients, shape | Commits a second, on; off | Gain % | Each pair | Frames, on; off |
+|---|---|---|---|---|---|
+| Chains | `journal-hot`, 240, 24x1 | 19,888; 727 | **2,637** | 2,043 to 3,151 | 15.7; 44.0 |
+| Forecasts | the same | 17,130; 2,556 | **563** | 423 to 664 | 15.7; 32.0 |
+| Spare draws | the same | 15,113; 24,216 | −15 | −21, 0, −8, −48, −15 | 15.8; 15.8 |
+| Queue heads | `outbox`, 216, 24x1 | 5,979; 720 | 715 | 447 to 4,666 | 12.4; 440 |
+| Vacancies | the same | 22,369; 14,377 | 66 | 51 to 132 | 9.9; 13.3 |
+| Guesses | `browse`, 168, 24x1 | 11,844; 8,837 | **29** | 34, 29, 55, 21, 29 | 22.6; 26.6 |
+| Lone reads | the same | 11,489; 10,525 | 11 | 12, 11, 3, 2, 11 | 23.4; 24.8 |
+| Blind locks | `orm-references`, 120, 3x8 | 14,761; 11,603 | **30** | 101, 43, 27, 23, 30 | 6.2; 9.1 |
+| Local locks | the same | 14,410; 14,463 | 0 | −5, 3, −6, 15, 0 | 6.3; 7.5 |
+| Borrowing | the same | 15,015; 16,297 | −1 | −8, −7, −1, −1, 0 | 6.2; 6.2 |
+| Shared log | `orm`, 120, 24x1 | 10,428; 6,577 | 40 | 15, 40, 36, 48, a stall | 15.3; 17.5 |
+| Drawn keys, three times | the same | 7,060 to 8,820; 8,675 to 9,451 | −34; 18; −22 | −69 to 32 | 15.5 to 17.1; 16.3 to 16.6 |
+| Handover | `payday-interactive hot=100`, 288, 24x1 | 4,024; 2,978 | 18 | 18, 49, 95, 6, −1 | 20.3; 20.7 |
+| Nomination | the same | 4,684; 4,372 | 5 | 51, 5, −44, 21, 0 | 19.7; 20.3 |
+| Cohorts | the same | 6,349; 5,177 | 4 | 4, 13, 29, −15, −26 | 18.9; 19.5 |
+| Early timestamps | `payday`, 1,080, 24x1 | 58,380; 61,706 | −10 | −20, −14, −10, −2, 5 | 4.3; 4.3 |
+| Early draws | the same | 50,718; 52,220 | −7 | −5, −9, 15, −7, −10 | 4.3; 4.2 |
+| Relay | the same | 73,636; 66,233 | 0 | −5, −2, 0, 8, 12 | 4.7; 5.0 |
+| Rests | the same | 73,558; 64,599 | 16 | −2, 14, 16, 17, a stall | 4.7; 6.7 |
+
+**The audit of that `outbox` run failed:** some worker found no message. It passed while queue heads and vacancies were on. Without them a worker reads at a snapshot, all of whose
+messages others may have taken by then. That is a guess, and was not traced. The other audits passed.
+
 ## Verdicts
 
 **Waivers and fresh rows stay.** We had expected to delete both. They pass 5% only at a statement at a time, which is the bank's way, and most clearly where a trip is long.
 
 **Late checks are deleted.** Commit `a7da7736` is the last that has them. They were being taken: on six nodes they spared 0.7 remote operations of 14 or 15. But such a check travels beside a lock, so it costs no trip.
 
-**Drawn keys stay, by the letter of the rule.** One case of six passed 5%, and narrowly. The others, and the nodes' CPU, suggest 2%. Time `orm` on 24x1 again with more pairs, and delete them unless it holds.
+**Drawn keys stay, by the letter of the rule.** One case of six passed 5%, and narrowly. The others, and the nodes' CPU, suggest 2%. The host spoiled our second try. Time `orm` on 24x1 again, and delete them unless it holds.
 
-**The other shortcuts were not timed again.** They keep the figures of their own entries. Those of handover, nomination and cohorts were noisy, so they come next.
+**Chains, forecasts, guesses and blind locks stay. The rest have no new verdict,** and keep the figures of their own entries. Time spare draws, early timestamps, early draws, borrowing and cohorts first.
+Premises, escrow, rehearsals, hollow pages and split tails were not timed.
 
 ## What the subsets found
 
-About 2,800 seeds ran with subsets, of all four kinds of clients, and so did 72 schedules beside PostgreSQL. **None found a fault in a shortcut, or a rule that needs one.** Three seeds failed:
+About 3,000 seeds ran with subsets, of all four kinds of clients, and so did 72 schedules beside PostgreSQL. **None found a fault in a shortcut, or a rule that needs one.** Three seeds failed:
 
 - Two stopped committing across a cut between zones, like a known issue whose cause was unknown. The trial was wrong. Stores that name no zone may hold two copies of a slice in what the
   trial took for one. It now leaves such stores out of the cut, and demands the same. The known issue's other seed has three stores, and is not explained by this.
