@@ -23,9 +23,11 @@
 - With pages of 256 bytes the simulator showed loads of the catalog slowing as DDL went on ([the trace](rates-after-faults.md)). Whether days of constant DDL do that to a real cluster is not known.
 - A batch may [wait 2 s for the cache](bugs/lock-intents-outran-the-stores.md), as long as a cancelled request may take. So ROLLBACK TO after a cancel might end the whole transaction. That was seen once under throttled stores, but only before that wait existed.
 - Beside eight sessions that update rows of 2 MB without a pause, on a cache of 64 MiB, an INSERT of 40 MB took over 30 s, and not 4. That was seen in one test, and has no script here.
+- Once, on starved cores and under constant DDL, [a hot row's holder stood for 10 s](audits/mechanisms-of-0.6.md#every-failure) and showed no wait. It may have waited for the catalog with its locks.
 
 ## Seen, and judged harmless
 
+- `ON CONFLICT (k) WHERE flag` needs no right to read `flag` if the index that it finds is not partial. PostgreSQL gives 42501. The column is never read.
 - A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
   bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
