@@ -372,6 +372,10 @@ impl Client for Output {
         self.has_committed.set(true);
     }
 
+    fn has_committed(&self) -> bool {
+        self.has_committed.get()
+    }
+
     fn describe_rows(&self, columns: &[OutputColumn], formats: &Formats) {
         self.message(b'T', |body| {
             put_count(body, columns.len());

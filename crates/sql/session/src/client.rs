@@ -32,6 +32,11 @@ pub trait Client {
     /// The request has done something that no rollback undoes. Until its end, errors must pass through [`crate::after_commit`].
     fn note_commit(&self) {}
 
+    /// Whether that has been noted of the present request.
+    fn has_committed(&self) -> bool {
+        false
+    }
+
     fn start_copy_out(&self, _is_binary: bool, _columns: usize) {}
 
     fn copy_data(&self, _data: &[u8]) {}

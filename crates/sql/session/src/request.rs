@@ -201,9 +201,11 @@ impl Session {
     pub fn last_word(&self, mut cause: SqlError) -> SqlError {
         self.recall_committed_part();
         // Its output could not be confirmed. If it were told only to retry, it would go on as if it had its locks.
+        // After a commit it hears 08007 instead, since the acknowledgement has gone with that output.
         if cause.engine == Some(EngineError::Terminated)
             && cause.state == SqlState::CANNOT_CONNECT_NOW
             && self.has_advisory_locks()
+            && !self.client.has_committed()
         {
             cause = crate::advisory::lost(&cause.message);
         }

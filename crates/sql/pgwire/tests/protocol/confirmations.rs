@@ -22,6 +22,7 @@ fn await_answer(server: &TestServer) {
 #[test]
 fn what_cannot_be_confirmed_is_replaced_by_a_refusal_that_is_true() {
     for (preparation, request, told) in [
+        ("SELECT pg_advisory_lock(1)", "INSERT INTO t VALUES (1)", "FATAL 08007"),
         ("", "SELECT FROM t", "FATAL 57P03"),
         ("", "SELECT FROM missing", "FATAL 57P03"),
         ("", "COPY t FROM STDIN", "FATAL 57P03"),
