@@ -7,7 +7,7 @@ SQL was compared with PostgreSQL 18. *Held* means only that these attempts showe
 |---|---|---|
 | [Confirmations](../clocks-that-stop.md) | Machines were told apart by their boot ids. Ten freezes, each with 15 kinds of request: two nodes of one machine together, and one node that was cut off with its guarantor. 0.5 gave the old row to each kind of read. A commit in the first piece of a pipeline. Over 20 pauses and kills of peers, stores and the node, under cached reads. Three campaigns with 70 s of faults each. | **No stale answer.** A later change told a holder of advisory locks 57P01 for a request that had committed: [fixed](../bugs/unconfirmed-holder-was-told-to-retry.md). A paused peer cost a read 60 ms at most, and no error. A bare Parse or Sync is answered unconfirmed, which the manual now says. |
 | [The stored time of day](../bugs/clock-went-back-after-a-full-restart.md) | 14 restarts with a clock 4.5 s ahead: kills, stops, two in a row, the stores too, and prepared and spilled transactions. | **Held** |
-| Evictions in a row | 102 kills and pauses of five nodes in 4 minutes, most of them within a second of the last, with a checkpoint lag of 30 s and caches of 64 and 2 MiB. Each of 230,000 acknowledged commits was there, whole. | **No write was skipped.** But five seeds of the simulator broke an assertion about a newcomer's marks, which these runs missed. |
+| Evictions in a row | 102 kills and pauses of five nodes in 4 minutes, most of them within a second of the last, with a checkpoint lag of 30 s and caches of 64 and 2 MiB. Each of 230,000 acknowledged commits was there, whole. | **No write was skipped.** But five seeds of the simulator broke an assertion about a newcomer's marks, which these runs missed. That is fixed, and they were not repeated. |
 | [Other increments](../other-increments.md) | 12,000 transactions on 35 shapes of table, three of which refuse many: domains, triggers, policies, partitions, generated, added and dropped columns. 1,088 interleavings with deleters, changed keys and savepoints. 78,000 commits with kills, PREPARE, DDL and `deferred`; of 13,000 the feed's events were added up too. | **Held** |
 | [`premises_after_waits`](../no-slow-mode.md) | About 1,100 random interleavings and 56 chosen ones, with the switch on and off. | **Broken in three ways, and fixed** before it was on. See below. |
 | All six switches for hot rows | 29,000 transfers whose premises often failed, with kills, at round trips of 0 and 20 ms: mutexes, funds, reads after increments, ids and times in their holders' order, distinct UUIDs. Five campaigns. The 44 earlier reproductions of locks and fast paths, twice. | **No wrong answer.** One hang is not traced. |

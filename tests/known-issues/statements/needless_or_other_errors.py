@@ -67,7 +67,8 @@ def trigger_dropped_before_it_fires():
 
 def upsert_passes_over_a_row_that_its_policy_hides():
     ends(
-        """create table t (id int primary key, n int); insert into t values (1, 9); create role app; grant all on t to app;
+        """create table t (id int primary key, n int); insert into t values (1, 9);
+        create role app; grant all on t to app;
         alter table t enable row level security; create policy small on t using (n < 8); set role app""",
         "insert into t values (1, 1) on conflict (id) do update set n = 0 where t.n < 0",
     )
