@@ -3,7 +3,7 @@
 //! Commits carry no time of day, so a backup keeps noting snapshots, with the time by its own clock.
 //! That clock may be set, forwards or back, so nothing here takes the times to rise. A time is restored
 //! only if the backup noted a snapshot just before it, and its clock passed it once. Or else if it lies between two
-//! snapshots that have the same rows. Where the backup has noted none, the spool's stand in, by the clock of a node.
+//! snapshots that have the same rows, and the clock was not set back around then. Where the backup has noted none, the spool's stand in, by the clock of a node.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -115,7 +115,9 @@ pub(crate) async fn aim(surveys: Vec<Survey>, wanted: jiff::Timestamp) -> Result
                 // A small step back hides between the ends of two segments.
                 let slack = if earliest.is_some() { SOON } else { SignedDuration::ZERO };
                 if is_anywhere || first.time <= wanted && until.duration_until(wanted) <= slack {
-                    search.look_through(&series, manifest, first.through, last).await?;
+                    search
+                        .look_through(&series, manifest, first.through, last, !is_anywhere)
+                        .await?;
                 }
                 Ok::<_, Error>(first)
             };
@@ -184,6 +186,7 @@ impl Search {
         manifest: Manifest,
         earliest: Timestamp,
         last: u64,
+        is_clock_steady: bool,
     ) -> Result<(), Error> {
         // The last moment before the wanted time and the first after it, with their segments.
         let (mut below, mut above) = (None::<(Moment, u64)>, None::<(Moment, u64)>);
@@ -211,6 +214,7 @@ impl Search {
             }
         }
         if let (None, Some((start, number)), Some((end, last))) = (&self.best, below, above)
+            && is_clock_steady
             && start.snapshot <= end.snapshot
             && is_still(series, start.snapshot, end.snapshot, last).await?
         {
