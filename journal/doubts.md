@@ -27,7 +27,6 @@
 
 ## Seen, and judged harmless
 
-- `ON CONFLICT (k) WHERE flag` needs no right to read `flag` if the index that it finds is not partial. PostgreSQL gives 42501. The column is never read.
 - A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
   bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.

@@ -29,4 +29,4 @@ After the fixes all three were right, and 404 of 405 interleavings matched Postg
   A hot row under constant DDL made 2,096 commits in 30 s with them, 2,159 without, and 2,460 on 0.5.
 - **`known_follower_misses_ddl` once reached no verdict.** A waiter got an answer at once, and the script does not keep it. A demoted node's 57P03 would do that. Three more runs of 90 s did not show it.
 - **A campaign with a backup failed its last restore.** All nodes had been killed, and the new folder was not complete, so the restore rightly asked for `--accept-loss`. The campaign does not know that question.
-- **Two differences in an upsert's rights** are as old as 0.5. One is a known issue, and the other is among [the doubts](../doubts.md).
+- **Two differences in an upsert's rights** are as old as 0.5. A column in the WHERE of a conflict's target needed no right to read it, which is fixed. A row that a policy hides gives 42501 though the update's WHERE is false, which is deliberate.

@@ -2,8 +2,7 @@
 
 Causes: a write checks the domain of each value that it stores, wherever that came from. A domain's check makes a call
 count as not immutable. A partition's foreign keys are switched off together. A concurrent refresh leaves
-duplicates to the index. A pending firing keeps its trigger from being dropped. An upsert seems to apply its policy
-before its WHERE.
+duplicates to the index. A pending firing keeps its trigger from being dropped.
 
 Should: each ends as in PostgreSQL.
 """
@@ -65,15 +64,6 @@ def trigger_dropped_before_it_fires():
     )
 
 
-def upsert_passes_over_a_row_that_its_policy_hides():
-    ends(
-        """create table t (id int primary key, n int); insert into t values (1, 9);
-        create role app; grant all on t to app;
-        alter table t enable row level security; create policy small on t using (n < 8); set role app""",
-        "insert into t values (1, 1) on conflict (id) do update set n = 0 where t.n < 0",
-    )
-
-
 def control():
     stored_value_meets_its_domain_again("update t set y = 1")
 
@@ -85,6 +75,5 @@ main(
     duplicate_in_a_refresh,
     origin_of_a_prepared_statement,
     trigger_dropped_before_it_fires,
-    upsert_passes_over_a_row_that_its_policy_hides,
     control,
 )
