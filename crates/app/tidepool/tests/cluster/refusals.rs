@@ -8,15 +8,19 @@ use crate::start;
 #[test]
 fn without_a_lease_a_decision_is_put_off_and_a_failed_reset_ends_its_connection() {
     let cluster = start("--nodes 1 --threads 1");
-    let [mut manager, mut pooled, mut driver] =
-        [(); 3].map(|()| RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap());
+    let [mut manager, mut pooled, mut driver, mut probe] =
+        [(); 4].map(|()| RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap());
     manager.query("CREATE TABLE payments (id int PRIMARY KEY)").lines();
     manager.query("BEGIN; INSERT INTO payments VALUES (1); PREPARE TRANSACTION 'one'").lines();
     pooled.query("CREATE TEMPORARY TABLE statement (id int)").lines();
     driver.query("PREPARE oldest AS SELECT 1").lines();
 
     ["store0", "store1"].iter().for_each(|store| cluster.pause(store));
-    eventually("work is refused", || driver.query("TABLE payments").lines() == ["ERROR 57P03"]);
+    // A request that comes while the lease still runs can't be confirmed, and so ends its connection.
+    eventually("work is refused", || {
+        matches!(&*probe.query("TABLE payments").lines().concat(), "ERROR 57P03" | "FATAL 57P03")
+    });
+    assert_eq!(driver.query("TABLE payments").lines(), ["ERROR 57P03"]);
     for decision in ["COMMIT PREPARED 'one'", "ROLLBACK PREPARED 'one'"] {
         assert_eq!(manager.query(decision).lines(), ["ERROR 08007"]);
         assert_eq!(manager.extended(decision).sync().lines(), ["ERROR 08007"]);
