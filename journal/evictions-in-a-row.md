@@ -14,7 +14,7 @@ by the eighth eviction. With a history beyond the caches, nothing committed afte
 
 **The trap.** A write that was on its way when an era ended may have been installed anywhere, though its node remembers the owner that it locked at.
 So a word holds only up to each era's last watermark. [The first design](replaying-less.md) could not show that rule's worth. Now a scenario loses the write
-without it, and one seed of the simulator in several hundred does (`custody_covers_replayed_writes`).
+without it (`custody_covers_replayed_writes`). The simulator did so once, at its 754th seed, and on a later build not in nine minutes. It needs an ambush for that.
 
 **Wrong guess.** That only a replay leaves the mark zero. A newcomer knows no watermark until its second round, so each evicted node that came back
 held the logs for another lag. Its mark is now the epoch's start. A first form of that gave a commit of an earlier epoch *that* epoch's start, which an assertion caught.

@@ -69,8 +69,18 @@ impl Bug {
         let (seeds, description) = (seeds.collect::<Option<_>>()?, fields.next()?);
         let bug = Bug { name, mode, seeds, description };
         let (clients, shortcuts) = bug.clients_and_shortcuts();
-        let is_mode = ["engine", "chains", "sql", "spills", "steady", "payday", "fuzzer", "stores"]
-            .contains(&clients)
+        let is_mode = [
+            "engine",
+            "chains",
+            "sql",
+            "spills",
+            "steady",
+            "payday",
+            "fuzzer",
+            "stores",
+            "scenarios",
+        ]
+        .contains(&clients)
             && Shortcuts::DEFAULT.changed(shortcuts).is_ok();
         (is_mode && !description.is_empty()).then_some(bug)
     }
@@ -79,9 +89,9 @@ impl Bug {
         self.mode.split_once(' ').unwrap_or((self.mode, ""))
     }
 
-    /// The others are caught by the SQL fuzzer, or by the stores' own tests.
+    /// The others are caught by the SQL fuzzer, the stores' own tests, or the node's scenarios.
     pub fn is_for_simulator(&self) -> bool {
-        !matches!(self.mode, "fuzzer" | "stores")
+        !matches!(self.mode, "fuzzer" | "stores" | "scenarios")
     }
 
     /// Gives a shape the bug, and the clients among which it shows.
