@@ -90,7 +90,11 @@ impl Move {
     }
 
     pub fn cut_over(&self) -> String {
-        let mut run = Background::start(&mut self.import(&["--follow", "--cut-over"]));
+        self.cut_over_with(&[])
+    }
+
+    fn cut_over_with(&self, flags: &[&str]) -> String {
+        let mut run = Background::start(self.import(flags).args(["--follow", "--cut-over"]));
         loop {
             let line = run.error_line();
             assert!(!line.contains("deadlock"), "{line}");
@@ -533,17 +537,27 @@ const BAIT: &str = "
     INSERT INTO own.rows VALUES (1, 1, repeat('x', 9000)), (2, 2, NULL);
     INSERT INTO own.split VALUES (1)";
 
+/// Its generated values can't be compared without running the bait, so they alone need consent.
+fn baited() -> Move {
+    let it = Move::new(BAIT);
+    let said = fail(&mut it.import(&["--dry-run"]));
+    let refused = Vec::from_iter(said.lines().filter(|line| line.starts_with("cannot ")));
+    assert!(matches!(refused[..], [one] if one.contains("generated values of own.rows")), "{said}");
+    it
+}
+
 #[test]
 fn no_code_of_an_ordinary_role_runs_as_the_importer() {
     for is_followed in [false, true] {
-        let it = Move::new(BAIT);
+        let it = baited();
         if is_followed {
-            drop(it.follow());
+            drop(it.follow_with(&["--skip-unsupported"]));
             let changes = "UPDATE own.rows SET n = n + 1; INSERT INTO own.split VALUES (1)";
             rows(&mut it.source_as("clerk").unwrap(), changes);
-            it.cut_over();
+            it.cut_over_with(&["--skip-unsupported"]);
         } else {
-            assert!(it.warnings(&[]).contains("what clerk owned goes to the new role"));
+            let warnings = it.warnings(&["--skip-unsupported"]);
+            assert!(warnings.contains("what clerk owned goes to the new role"));
         }
         assert_eq!(
             it.target("SELECT count(*), to_regclass('own.planted') IS NULL FROM own.rows"),
@@ -560,7 +574,7 @@ fn no_code_of_an_ordinary_role_runs_as_the_importer() {
 
 #[test]
 fn long_values_of_a_table_with_code_are_read_without_a_query() {
-    let it = Move::new(BAIT);
+    let it = baited();
     let clerk = &mut it.source_as("clerk").unwrap();
     rows(clerk, r"UPDATE own.rows SET body = repeat(E'\\N\t\n\r\b\f\x0b é', 2000) WHERE id = 1");
     let is_copied = AtomicBool::new(false);
@@ -571,11 +585,13 @@ fn long_values_of_a_table_with_code_are_read_without_a_query() {
                 rows(clerk, "UPDATE own.rows SET n = n + 1; SELECT pg_sleep(0.005)");
             }
         });
-        let imported = std::panic::catch_unwind(AssertUnwindSafe(|| drop(it.follow())));
+        let imported = std::panic::catch_unwind(AssertUnwindSafe(|| {
+            drop(it.follow_with(&["--skip-unsupported"]))
+        }));
         is_copied.store(true, Relaxed);
         imported.unwrap();
     });
-    it.cut_over();
+    it.cut_over_with(&["--skip-unsupported"]);
     let all = "SELECT id, n, md5(body) FROM own.rows ORDER BY id";
     assert_eq!(
         it.target(all),
