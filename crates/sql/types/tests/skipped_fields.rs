@@ -5,7 +5,11 @@ use std::path::Path;
 /// Each file that may skip something, how often, and why that loses nothing. For a field that only the
 /// stored form lacks, see `stored_form`.
 const HARMLESS: [(&str, usize, &str); 10] = [
-    ("catalog/src/object.rs", 1, "a reason for a snapshot, which a worker is given"),
+    (
+        "catalog/src/object.rs",
+        3,
+        "a reason for a snapshot, which a worker is given, and two marks that are stored apart and that no worker needs",
+    ),
     ("ddl/src/copy/records.rs", 1, "a buffer"),
     ("query/src/execute/explain.rs", 1, "a stopwatch"),
     ("query/src/expr.rs", 3, "a variant, which fails the encoding, and a mark for the planner"),
