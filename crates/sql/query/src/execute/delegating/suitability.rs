@@ -88,6 +88,7 @@ pub fn suits(write: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
         && !(run.program.calls_functions || run.is_read_in_part || run.shares_view)
         && (modify.layout.leaves.is_empty() || !host.catalog_session().has_changes())
         && !may_postpone_checks(modify, host)
+        && !may_update_orphans(modify, host)
         && suits_tables(modify)
 }
 
@@ -97,6 +98,13 @@ fn may_postpone_checks(modify: &Modify, host: &dyn Host) -> bool {
     let mut keys = modify.layouts().flat_map(|it| &it.table.foreign_keys);
     !matches!(modify.action, Action::Insert { conflict: None, .. })
         && keys.any(|key| session.has_checks_of_rows(key.id))
+}
+
+/// A trigger's update checks again the rows that its transaction has written. A worker does not know that it is in one.
+fn may_update_orphans(modify: &Modify, host: &dyn Host) -> bool {
+    host.is_in_trigger()
+        && !modify.assigned().is_empty()
+        && modify.layouts().any(|it| !it.table.foreign_keys.is_empty())
 }
 
 pub fn suits_tables(modify: &Modify) -> bool {
