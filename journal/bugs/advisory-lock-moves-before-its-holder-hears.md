@@ -16,4 +16,4 @@ Locks for a transaction don't wait: some banks take one for each payment, and wh
 **A sibling,** which the new rule found in `--sql` seed 41. A node that gave up on its lease, its log or a recovery freed such locks at once, and might never be evicted. It now keeps them until
 their sessions have ended. I first blamed that seed's jump of the clock for cutting the 0.7 s short. That was not it, but could have been, so they are counted in ticks.
 
-**Test.** The simulator's rule `exclusion`, with the planted bugs `sql_advisory_lock_moves_early` and `sql_stall_frees_advisory_lock`.
+**Test.** The simulator's rule `exclusion`, with the planted bug `sql_advisory_lock_moves_early`. The sibling is rare there, so the scenario `a_node_that_gives_up_keeps_a_sessions_advisory_lock` plants it.
