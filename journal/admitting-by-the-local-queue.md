@@ -21,3 +21,29 @@ Neither step depends on how many transactions wait elsewhere. At short round tri
 **Not tried.** A floor of twice the least latency seen, as in BBR. It needs a probe to forget a long one, and without that, a spell of lock waits would leave the limit high for good.
 
 **What is left.** A transaction stops counting against the limit after 100 ms, which keeps the queue out of deadlocks. Beyond that, as at round trips over 30 ms, a sixth of the thread is still unused.
+
+## On a real cluster
+
+The release build of `dee9c3b8` ran on one machine with 32 cores, with the switch off and then on, in three rounds. Every audit passed.
+**The host was busy**: the cores waited for it for 341, 301 and 228 s in all, in rounds of about 90 s. Each run has the share of time that the host kept.
+
+```sh
+export TIDEPOOL_SHORTCUTS=local_queues=on    # or off
+benchmarks/run 'workload clients=6000 hot=0 then=payday/cached-ids.sql seconds=8 warmup=3 brief_audit=yes' --shape 3x1 --round-trip-us 15000 --no-system-calls
+benchmarks/run 'orm clients=3000 modest=24 accounts=200000 seconds=4 warmup=4' --shape 24x1 --no-system-calls
+```
+
+| At a round trip of 15 ms: a second (p99 in ms, host's share) | Off | On | Gain |
+|---|---|---|---|
+| Round 1 | 15,863 (503, 9%) | 18,150 (573, 6%) | 14% |
+| Round 2 | 16,153 (514, 8%) | 17,331 (523, 8%) | 7% |
+| Round 3 | 23,130 (409, under 1%) | 26,072 (373, under 1%) | 13% |
+
+The switch gained in each pair, and in the only quiet one too. There the three nodes used 2.2 cores without it and 2.3 with it, so they were still not full.
+
+| The flood | A second | Modest clients' p50 in ms | Their p99 in ms | Host's share |
+|---|---|---|---|---|
+| Off | 4,692; 10,275; 4,320 | 1,338; 19; 395 | 5,284; 3,420; 4,297 | 23%; 10%; 28% |
+| On | 3,470; 8,212; 8,143 | 4,476; 53; 130 | 9,131; 3,414; 4,336 | 37%; 14%; 14% |
+
+These figures follow the host's share, and say nothing about the switch. Light clients waited for seconds either way, which a quiet machine must confirm or refute. **The switch stays off** until the flood has run on one.

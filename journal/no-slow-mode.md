@@ -63,7 +63,22 @@ The host kept that machine's cores waiting for 119 s in all during the first col
 | All six, in two runs | 4,360; 4,116 | 3,363; 2,670 |
 | After the review's fixes and that of the fences, with assertions, on a machine with three times more work than cores | 3,991; 3,855; 4,186 | 2,563; 3,035; 2,073 |
 
-So it no longer decays, but the goal of no second under 3,000 held in only two of those five runs. The last build has not run on a quiet machine, so we don't know whether its dips are the machine's.
+So it no longer decays, but the goal of no second under 3,000 held in only two of those five runs.
+
+The release build of `dee9c3b8` then ran three times on 32 cores with nothing else on them. Every audit passed.
+
+```sh
+benchmarks/run 'workload accounts=260000 clients=3000 seconds=60 skew=100 hot=50 timeout_seconds=40 brief_audit=yes' --shape 8x1 --round-trip-us 70000 --no-system-calls
+```
+
+| A second | In the last 20 s | p99 in ms | Worst second after the fifth | Seconds under 3,000 | The cores' wait for the host, in all |
+|---|---|---|---|---|---|
+| 4,440 | 4,192 | 1,637 | 1,904 | 3 | 101 s |
+| 4,717 | 4,728 | 1,316 | 3,259 | 0 | 121 s |
+| 4,722 | 4,827 | 1,306 | 2,551 | 2 | 1 s |
+
+**The goal is missed**: it held in one run of three. The third run had its cores to itself, so the host's load does not explain the dips. Each of its two lasted a second, and the next second had over 5,000.
+The first run ended on a slope: 3,436, 3,161, 2,706 and 2,477, while the p99 rose from 1.4 to 5.3 s. We don't know whether it would have recovered, so a longer run should come next.
 
 In the simulator's payday, a spell of 5 s ends with about 170 commits with neither of the first two, 240 with only `measured_patience`, 160 to 330 with only `premises_after_waits`, and 1,200 with both.
 `last_increments` and `patient_tails` were not timed by themselves. Their tests show that they act.
