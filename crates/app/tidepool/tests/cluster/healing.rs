@@ -82,8 +82,13 @@ fn the_first_three_of_six_stores_die_one_after_another() {
     load.finish();
 
     cluster.kill("store0");
-    eventually("the third is written off", || {
-        status(&cluster).to_string().contains("hold all that store 2")
+    // The status says the first only until the store's share has been rebuilt, which a slow audit may outlast.
+    eventually("the third is written off, or has no part left", || {
+        let status = status(&cluster);
+        let third = &status["stores"][2];
+        let has_no_part = third["log_slices"] == 0 && third["page_slices"] == 0;
+        status.to_string().contains("hold all that store 2")
+            || has_no_part && third["votes"] == false && status["healing"].is_null()
     });
     cut_power(&cluster, |_| {});
     let load = Load::start(&cluster, "--clients 4 --seconds 5 --rate 300");
