@@ -23,6 +23,7 @@
 - With pages of 256 bytes the simulator showed loads of the catalog slowing as DDL went on ([the trace](rates-after-faults.md)). Whether days of constant DDL do that to a real cluster is not known.
 - A batch may [wait 2 s for the cache](bugs/lock-intents-outran-the-stores.md), as long as a cancelled request may take. So ROLLBACK TO after a cancel might end the whole transaction. That was seen once under throttled stores, but only before that wait existed.
 - Beside eight sessions that update rows of 2 MB without a pause, on a cache of 64 MiB, an INSERT of 40 MB took over 30 s, and not 4. That was seen in one test, and has no script here.
+- In one run of `the_first_three_of_six_stores_die_one_after_another`, on a machine full of other tests, 37 s passed between the start of its audit and its next step, where 2 are usual. It was not traced.
 - With round trips of 70 ms, `tidepool up` of four nodes of `d6ca74a0` once failed after five minutes. It was not traced.
 - Once, on starved cores and under constant DDL, [a hot row's holder stood for 10 s](audits/mechanisms-of-0.6.md#every-failure) and showed no wait. It may have waited for the catalog with its locks.
 
