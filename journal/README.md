@@ -226,6 +226,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Staying with one cluster](one-cluster.md)
 - [Taking a standby across a gap in the log](crossing-gaps.md)
 - [Keeping commits for a backup that is away](the-spool.md)
+- [Three contracts in place of one format](three-contracts.md)
 - [Doubts that are not settled](doubts.md)
 - [No premise after a wait](no-premise-after-a-wait.md)
 - [A shortcut says what it does](duties-of-writes.md)

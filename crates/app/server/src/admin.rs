@@ -171,7 +171,9 @@ mod tests {
 
     #[test]
     fn the_last_release_is_understood() {
-        tidepool_fuzz::recorded::<Question>("operators");
-        tidepool_fuzz::recorded::<(StoreStatus, Mark)>("store-status");
+        tidepool_fuzz::recorded_message::<Question>("operators");
+        tidepool_fuzz::recorded_message::<StoreStatus>("store-status");
+        tidepool_fuzz::recorded_message::<NodeStatus>("node-status");
+        tidepool_fuzz::recorded_message::<Mark>("marks");
     }
 }

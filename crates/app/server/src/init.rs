@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use tidepool_base::{ClusterId, StoreId};
+use tidepool_base::{ClusterId, Format, StoreId};
 use tidepool_membership::{Command, State, voters};
 use tidepool_net::Secret;
 use tidepool_store::{Config, planner};
@@ -97,7 +97,7 @@ impl Founder {
             found.map_err(|why| ServerError::Refused(format!("{}: {why}", self.stores[store])))?;
         }
         let known = statuses.iter().map(|status| status.newest_format);
-        let format = known.fold(*self.secret.formats().end(), Ord::min);
+        let format = known.fold(Format::NEWEST, Ord::min);
         self.commit(Command::Upgrade { format }).await?;
         let state = self.commit(Command::Open { verifier: verifier.clone() }).await?;
         (state.verifier == Some(verifier))

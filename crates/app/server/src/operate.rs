@@ -43,7 +43,7 @@ pub(crate) async fn ask_leader<Answer: DeserializeOwned>(
 
 /// Moves the cluster to the newest format that this release knows, if every process knows it too.
 pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
-    let format = *options.admission()?.formats().end();
+    let format = Format::NEWEST;
     let status = cluster_status(options).await?;
     let obstacles = status.newest_formats().filter_map(|(name, known)| match known {
         None => Some(format!("{name} does not answer")),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use clap::{Args, ValueEnum};
-use tidepool_base::{ClusterId, Format};
+use tidepool_base::ClusterId;
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
@@ -37,10 +37,6 @@ pub struct ClusterOptions {
     /// Encrypt links on loopback too; all others always are
     #[arg(long, env = "TIDEPOOL_ENCRYPT_LOOPBACK")]
     pub encrypt_loopback: bool,
-    /// Act like a release that knows no format after this one, to rehearse an upgrade
-    #[arg(long, env = "TIDEPOOL_NEWEST_FORMAT", value_name = "NUMBER")]
-    #[arg(value_parser = clap::value_parser!(u8).range(i64::from(Format::OLDEST.0)..=Format::NEWEST.0.into()))]
-    pub newest_format: Option<u8>,
     /// Clones share it, so that all parts of a process know what one has learned.
     #[arg(skip)]
     book: Arc<OnceLock<StoreBook>>,
@@ -199,8 +195,8 @@ impl StoreOptions {
 
 impl ClusterOptions {
     pub fn new(stores: Vec<String>, secret_file: PathBuf) -> ClusterOptions {
-        let (id, encrypt_loopback, newest_format, book) = Default::default();
-        ClusterOptions { stores, id, secret_file, encrypt_loopback, newest_format, book }
+        let (id, encrypt_loopback, book) = Default::default();
+        ClusterOptions { stores, id, secret_file, encrypt_loopback, book }
     }
 
     /// For that cluster alone, or for the one that the stores turn out to have.
@@ -221,8 +217,7 @@ impl ClusterOptions {
         }
         let secret =
             Secret::from_file(&self.secret_file)?.encrypting_loopback(self.encrypt_loopback);
-        let secret = secret.for_cluster(self.book().cluster());
-        Ok(secret.knowing_formats_up_to(self.newest_format.map_or(Format::NEWEST, Format)))
+        Ok(secret.for_cluster(self.book().cluster()))
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Duty, Member, View};
-use tidepool_base::{ClusterId, Epoch, Format, Incarnation, StoreId};
+use tidepool_base::{Build, ClusterId, Epoch, Format, Incarnation, StoreId};
 use tidepool_membership::{LeaseReport, PeerReport, ProbationReport, State};
 use tidepool_net::Secret;
 use tidepool_node::Wait;
@@ -38,6 +38,8 @@ const OVERDUE_WAY_BACK_SECONDS: u64 = 15;
 pub struct ClusterStatus {
     pub cluster: Option<ClusterId>,
     pub format: Option<Format>,
+    /// That of the members, or of the last ones.
+    pub build: Option<Build>,
     pub health: Health,
     /// The newest that any store knows.
     pub view: View,
@@ -116,6 +118,7 @@ pub struct StoreStatus {
     /// Where it takes itself to be.
     pub address: String,
     pub zone: Option<String>,
+    pub build: Build,
     pub newest_format: Format,
     /// How many its `--stores` lists.
     pub stores: usize,
@@ -139,6 +142,7 @@ pub struct StoreStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
+    pub build: Build,
     pub newest_format: Format,
     pub incarnation: Option<Incarnation>,
     pub epoch: Epoch,
@@ -206,6 +210,7 @@ pub async fn cluster_status(options: &ClusterOptions) -> Result<ClusterStatus, S
     Ok(ClusterStatus {
         cluster: state.and_then(|state| state.cluster),
         format: state.map(State::format),
+        build: state.and_then(State::build),
         health: Health::of(state, &on_probation, &margin, &nodes),
         on_probation,
         leader: leading.and_then(|control| control.leader),

@@ -12,8 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::time::SystemTime;
 
-use tidepool_base::{ClusterId, StoreId};
-use tidepool_membership::State;
+use tidepool_base::{ClusterId, Format, StoreId};
 use tidepool_net::{Link, Listener, Party, Secret, Service};
 use tidepool_raft::{ControlError, ControlPlane};
 use tidepool_store::planner::Planner;
@@ -78,7 +77,7 @@ pub fn run_store(
             &monitored.get_or_init(|| store.clone()).arrival.options;
         tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
 
-        tokio::spawn(keep_out_old_releases(store.control.states(), secret.clone()));
+        tokio::spawn(store.clone().keep_out_old_releases());
         tokio::spawn(store.clone().stay_enlisted());
         tokio::spawn(store.clone().keep_planning());
         tokio::spawn(store.clone().lead_only_while_fit());
@@ -119,14 +118,6 @@ async fn insist(what: &str, attempt: impl Fn() -> std::io::Result<()>) {
     }
 }
 
-/// Every process has to get past a voter before it can take part.
-async fn keep_out_old_releases(mut states: tokio::sync::watch::Receiver<State>, secret: Secret) {
-    states.mark_changed();
-    while states.changed().await.is_ok() {
-        secret.require_format(states.borrow().format());
-    }
-}
-
 impl Store {
     fn start(
         id: StoreId,
@@ -137,7 +128,7 @@ impl Store {
         let Arrival { options, secret, .. } = &arrival;
         let (book, marker) = (options.cluster.book(), directory.marker());
         if options.cluster.stores.len() == 1 {
-            marker.raise()?;
+            marker.raise(Format::OLDEST)?;
         }
         if book.map().cluster.is_some() && !directory.has_segments()? {
             directory.set_id(id)?;
@@ -194,6 +185,20 @@ impl Store {
         insist("start keeping the history", || self.recorder.clone().start()).await;
     }
 
+    /// Every process has to get past a voter before it can take part.
+    async fn keep_out_old_releases(self: Arc<Self>) {
+        let mut states = self.control.states();
+        states.mark_changed();
+        while states.changed().await.is_ok() {
+            let format = states.borrow().format();
+            self.arrival.secret.require_format(format);
+            // The marker gets the oldest format when the store first meets a peer.
+            if format > Format::OLDEST {
+                insist("mark the directory's format", || self.marker.raise(format)).await;
+            }
+        }
+    }
+
     fn is_foreign(&self, theirs: Option<ClusterId>) -> bool {
         // An empty store has its cluster from the book, and must not be filled by another that has its address.
         let own = self.data.status().cluster().or(self.arrival.secret.cluster());
@@ -216,7 +221,7 @@ impl Store {
             Service::Log | Service::Page if !self.is_foreign(greeting.cluster) => {
                 // One that is alone among stores of the last release serves no one, and may go back.
                 let may_serve = matches!(greeting.caller, Party::Store(_));
-                match if may_serve { self.marker.raise() } else { Ok(()) } {
+                match if may_serve { self.marker.raise(Format::OLDEST) } else { Ok(()) } {
                     Ok(()) => self.data.accept(link),
                     Err(error) => tracing::error!(%error, "cannot mark the directory's format"),
                 }
@@ -252,7 +257,7 @@ impl Store {
             ForStore::Amend(amendment) => admin::answer(link, &self.amend(amendment).await).await,
             ForStore::SettledVersion => admin::answer(link, &self.settled_version().await).await,
             ForStore::AcceptLoss { without, leap } => {
-                if let Err(error) = self.marker.raise() {
+                if let Err(error) = self.marker.raise(Format::OLDEST) {
                     return tracing::error!(%error, "cannot mark the directory's format");
                 }
                 self.data.accept_loss(&without);

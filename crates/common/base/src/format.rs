@@ -1,31 +1,46 @@
-//! What lets two releases run in one cluster.
+//! The three contracts that let one release take over from another, and give the cluster back.
 //!
-//! A *format* numbers everything that processes send each other or store. A cluster is in one format at
-//! a time, which its control plane holds and only `tidepool upgrade` raises. A release knows a range of them.
+//! | What | Rule | Kept by |
+//! |---|---|---|
+//! | Messages between nodes | All members are of one [`Build`], so change them freely | the control plane, which admits no other |
+//! | Messages of stores, leases, Raft and tools | This release and the last understand each other | recordings, and the handshake |
+//! | Stored forms, archives among them | Every later release reads them | recordings, and real stores of each release |
 //!
-//! To change a message or a stored form, raise [`Format::NEWEST`], add a variant at the end of its enum, and
-//! make that variant only once the cluster is in the new format. Code for the old one may go when
-//! [`Format::OLDEST`] passes it, a release later. Tests hold each type against what the last release
-//! wrote (`crates/testing/fuzz/recorded`).
+//! The last two go by the cluster's [`Format`], which its control plane holds and only `tidepool upgrade` raises.
+//! Until then the last release must be able to read all that this one sends or stores. So to change such a form:
 //!
-//! A release that changes messages in any other way raises both bounds past the last release's, which
-//! the handshake then turns away. It still reads what that release has stored.
+//! 1. Raise [`Format::NEWEST`], unless this release has done so.
+//! 2. Add a variant at the end of its enum, and make it only once the cluster is in the new format. Until then a feature
+//!    that needs it gives 0A000. A *message* may instead gain a field at its very end, where the last release does not look.
+//! 3. A release later, raise [`Format::OLDEST`] and delete the old writer. The old reader of a stored form stays.
 //!
-//! This build speaks formats 14 and 15. It reads what formats 4 to 13 stored, but can't run beside them, so
-//! upgrading needs a full stop.
+//! Formats 4 to 15 came before these contracts. This release reads what they stored, but can't run beside them.
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Format(pub u8);
 
 impl Format {
-    pub const OLDEST: Format = Format(14);
-    pub const NEWEST: Format = Format(15);
+    /// The oldest that this release can write. A cluster in an earlier one moves to it when it is opened.
+    pub const OLDEST: Format = Format(16);
+    pub const NEWEST: Format = Format(16);
 }
 
-impl std::fmt::Display for Format {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl fmt::Display for Format {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
+    }
+}
+
+/// A digest of a node's source. Programs that were compiled from the same source share it, whatever their profile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build(pub u64);
+
+impl fmt::Display for Build {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
     }
 }

@@ -20,7 +20,7 @@ mod varint;
 
 pub use apart::apart;
 pub use footprint::{Footprint, keep_room_warm, keep_warm};
-pub use format::Format;
+pub use format::{Build, Format};
 pub use ids::{
     ClusterId, Epoch, Incarnation, MachineId, PageId, StoreId, Timestamp, TransactionId, TreeId,
 };

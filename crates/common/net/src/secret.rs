@@ -16,7 +16,6 @@ pub struct Secret {
     pub(crate) encrypt_loopback: bool,
     /// The cluster's format, as far as this process knows. Copies of the secret share it.
     least_format: Arc<AtomicU8>,
-    newest_format: Format,
     /// The process's cluster, once it knows.
     cluster: Arc<OnceLock<ClusterId>>,
 }
@@ -42,8 +41,7 @@ impl Secret {
         }
         let key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, text));
         let least_format = Arc::new(Format::OLDEST.0.into());
-        let (newest_format, cluster) = (Format::NEWEST, Arc::default());
-        Ok(Secret { key, encrypt_loopback: false, least_format, newest_format, cluster })
+        Ok(Secret { key, encrypt_loopback: false, least_format, cluster: Arc::default() })
     }
 
     pub fn from_file(path: &Path) -> Result<Secret, SecretError> {
@@ -61,11 +59,6 @@ impl Secret {
         Secret { encrypt_loopback, ..self }
     }
 
-    /// Links made or accepted with the returned secret own up to no newer format.
-    pub fn knowing_formats_up_to(self, newest_format: Format) -> Secret {
-        Secret { newest_format, ..self }
-    }
-
     /// Clusters may share a secret. So it goes with the one that its holder means, for greetings to name.
     pub fn for_cluster(self, cluster: Arc<OnceLock<ClusterId>>) -> Secret {
         Secret { cluster, ..self }
@@ -80,8 +73,8 @@ impl Secret {
         self.least_format.fetch_max(format.0, Relaxed);
     }
 
-    pub fn formats(&self) -> RangeInclusive<Format> {
-        Format(self.least_format.load(Relaxed))..=self.newest_format
+    pub(crate) fn formats(&self) -> RangeInclusive<Format> {
+        Format(self.least_format.load(Relaxed))..=Format::NEWEST
     }
 
     /// A value that only holders of the secret can compute, and that serves one `purpose` alone.

@@ -77,6 +77,11 @@ impl Supervisor {
         }
     }
 
+    /// See [`LeaseClient::of_build`].
+    pub fn of_build(self, build: tidepool_base::Build) -> Supervisor {
+        Supervisor { lease: self.lease.of_build(build), ..self }
+    }
+
     /// See [`LeaseClient::handle_map`].
     pub fn handle_map(&mut self, map: &tidepool_store_client::StoreMap) {
         self.lease.handle_map(map);

@@ -382,7 +382,7 @@ mod tests {
 
     #[test]
     fn the_last_release_is_understood() {
-        tidepool_fuzz::recorded::<Call>("store-calls");
-        tidepool_fuzz::recorded::<Reply>("store-replies");
+        tidepool_fuzz::recorded_message::<Call>("store-calls");
+        tidepool_fuzz::recorded_message::<Reply>("store-replies");
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Epoch, Incarnation, MachineId, Moment, StoreId, planted};
+use tidepool_base::{Build, Epoch, Incarnation, MachineId, Moment, StoreId, planted};
 use tidepool_store_client::StoreMap;
 use tidepool_store_client::map::Version;
 
@@ -41,6 +41,7 @@ pub enum LeaseEvent {
 
 pub struct LeaseClient {
     identity: Identity,
+    build: Build,
     /// For each voter, how many of our regular requests in a row it has not answered.
     unanswered: BTreeMap<StoreId, u32>,
     /// When each last answered soon enough for a lease.
@@ -105,6 +106,7 @@ impl LeaseClient {
     pub fn new(identity: Identity, stores: usize, seed: u64) -> LeaseClient {
         LeaseClient {
             identity,
+            build: Build::default(),
             unanswered: voters(stores).map(|store| (store, MAX_UNANSWERED + 1)).collect(),
             timely_answers: BTreeMap::new(),
             machines: BTreeMap::new(),
@@ -123,6 +125,11 @@ impl LeaseClient {
             events: VecDeque::new(),
             frames: VecDeque::new(),
         }
+    }
+
+    /// It then joins only members of that build, or a cluster that has none.
+    pub fn of_build(self, build: Build) -> LeaseClient {
+        LeaseClient { build, ..self }
     }
 
     pub fn state(&self) -> &State {
@@ -364,6 +371,12 @@ impl LeaseClient {
             "the stores' logs and pages to answer".to_owned()
         } else if self.state.verifier.is_none() {
             "the stores to start, or for `tidepool init` to create the cluster".to_owned()
+        } else if !self.state.is_open_to(self.build) {
+            let theirs = self
+                .state
+                .build()
+                .map_or("an earlier release".to_owned(), |it| format!("build {it}"));
+            format!("all nodes of {theirs} to stop, since this is build {}", self.build)
         } else if let Some(Member { name, peer_address, .. }) =
             self.state.member_named(&self.identity.name)
         {
@@ -446,9 +459,9 @@ impl LeaseClient {
         let (may_apply, is_cut_off) = (self.obstacle(now).is_none(), self.is_cut_off());
         let mut appeal = self.appeal(now);
         let State { cluster, revision, ref view, .. } = self.state;
-        let (sent_nanos, surrendered) = (now.as_nanos(), self.surrendered);
+        let (sent_nanos, surrendered, build) = (now.as_nanos(), self.surrendered, self.build);
         let mut request =
-            Request { sent_nanos, cluster, revision, surrendered, ..Request::default() };
+            Request { sent_nanos, cluster, revision, surrendered, build, ..Request::default() };
         match &mut self.phase {
             Phase::Member(_) if is_cut_off => {}
             Phase::Member(me) => {
@@ -476,7 +489,7 @@ impl LeaseClient {
                 for other in outside.appellants.iter().filter(|_| appeal.is_some()) {
                     outside.probes.keep_calling(now, &other.name, &other.peer_address, None);
                 }
-                request.relay = appeal.is_some();
+                (request.relay, request.appeal) = (appeal.is_some(), appeal);
                 if may_apply {
                     outside.pending_since = Some(now);
                     request.lacked_space = self.lacked_space;
@@ -486,7 +499,7 @@ impl LeaseClient {
                 }
             }
         }
-        let frame = appeal.map_or_else(|| encode(&request), |appeal| encode(&(&request, appeal)));
+        let frame = encode(&request);
         self.frames.extend(self.unanswered.keys().map(|&store| (store, frame.clone())));
         self.next_request = now + RENEWAL_INTERVAL;
     }

@@ -8,19 +8,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Epoch, Incarnation, MachineId, Moment, StoreId, planted};
+use tidepool_base::{Build, Epoch, Incarnation, MachineId, Moment, StoreId, planted};
 
 use crate::accusations::Accusations;
 use crate::appeals::Appeals;
 use crate::demotion::Demotions;
 use crate::grants::Grantor;
-use crate::message::{
-    Appeal, Charge, Consultation, Departure, Grant, Renewal, Request, Response, encode,
-};
+use crate::message::{Charge, Consultation, Departure, Grant, Renewal, Request, Response, encode};
 use crate::probation::{Probation, ProbationReport};
 use crate::ration::JoinRation;
 use crate::reports::Reports;
 use crate::silence::Silences;
+use crate::succession::Succession;
 use crate::suspicion::Suspicions;
 use crate::timing::{
     APPEAL_STANDING, LOSS_STANDING, LOSS_STANDING_AFTER_OUTAGE, OUTAGE_GRACE, RENEWAL_LIFE,
@@ -80,6 +79,9 @@ struct Reign {
     leases: BTreeMap<Incarnation, Lease>,
     accusations: Accusations,
     wishes: Changes,
+    /// Of the applicants among those.
+    applying_build: Build,
+    succession: Succession,
     spent: Option<Epoch>,
     next_proposal_at: Moment,
     suspicions: Suspicions,
@@ -217,7 +219,7 @@ impl Keeper {
     }
 
     pub fn handle_frame(&mut self, now: Moment, caller: Caller, frame: &[u8]) {
-        let Ok((request, rest)) = postcard::take_from_bytes::<Request>(frame) else {
+        let Ok(request) = postcard::from_bytes::<Request>(frame) else {
             return tracing::warn!("ignored a malformed lease request");
         };
         let is_ours = request.cluster == self.state.cluster;
@@ -235,7 +237,11 @@ impl Keeper {
         self.outputs.extend(responses.map(|it| KeeperOutput::Send(caller, encode(&it))));
         let Some(reign) = self.reign.as_mut().filter(|_| is_heeded) else { return };
         request.surrendered.into_iter().for_each(|member| reign.end(now, member));
+        let (build, is_applying) = (request.build, request.application.is_some());
+        let is_welcome = reign.succession.hear(now, &self.state, build, is_applying)
+            && (reign.wishes.join.is_empty() || reign.applying_build == build);
         if let Some(application) = request.application
+            && is_welcome
             && self.state.admits(&application)
             && self.ration.allows(now, &application.identity.name)
             && reign.appeals.allows(&application.identity.name)
@@ -249,11 +255,13 @@ impl Keeper {
                     self.outputs.push_back(KeeperOutput::Send(caller, wait));
                 }
                 None => {
-                    _ = reign.wishes.join.insert(application.identity.name.clone(), application)
+                    reign.applying_build = build;
+                    reign.wishes.join.insert(application.identity.name.clone(), application);
                 }
             }
         }
-        if let Ok(appeal) = postcard::from_bytes::<Appeal>(rest)
+        if let Some(appeal) = request.appeal
+            && is_welcome
             && !appeal.unreached.is_empty()
             && self.state.has_room_for(&appeal.identity)
             && self.ration.allows(now, &appeal.identity.name)
@@ -519,15 +527,18 @@ impl Reign {
         is_over: impl Fn(Incarnation) -> bool,
     ) -> Option<Command> {
         let spent = self.spent.filter(|spent| *spent == state.view.epoch);
-        (self.take_changes(is_over).map(Command::Change))
+        (self.take_changes(is_over))
             .or(spent.map(|spent| Command::NextEpoch { spent }))
             .or_else(|| self.demotions.review(now, state, &self.reports))
     }
 
-    fn take_changes(&mut self, is_over: impl Fn(Incarnation) -> bool) -> Option<Changes> {
+    fn take_changes(&mut self, is_over: impl Fn(Incarnation) -> bool) -> Option<Command> {
         let ended = self.leases.iter().filter(|(_, lease)| lease.standing == Standing::Ended);
         let evict = ended.map(|(&incarnation, _)| incarnation).filter(|it| is_over(*it)).collect();
         let changes = Changes { evict, ..std::mem::take(&mut self.wishes) };
-        (changes != Changes::default()).then_some(changes)
+        match changes.join.is_empty() {
+            true => (changes != Changes::default()).then_some(Command::Change(changes)),
+            false => Some(Command::Admit(self.applying_build, changes)),
+        }
     }
 }

@@ -23,6 +23,7 @@ mod reports;
 mod silence;
 mod standalone;
 mod state;
+mod succession;
 mod suspicion;
 pub mod timing;
 

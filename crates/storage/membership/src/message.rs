@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
-use tidepool_base::{ClusterId, Epoch, Incarnation, MachineId, StoreId};
+use tidepool_base::{Build, ClusterId, Epoch, Incarnation, MachineId, StoreId};
 
 use crate::{Application, Electorate, Identity, Observations, State, Term};
 
@@ -27,10 +27,11 @@ pub(crate) struct Request {
     pub surrendered: Option<Incarnation>,
     /// Its last incarnation ended because the stores were full, which is no fault of the node's.
     pub lacked_space: bool,
+    pub build: Build,
+    pub appeal: Option<Appeal>,
 }
 
-/// From a node that would apply, if only it reached every member. It follows the request in the
-/// same frame, where a keeper of an older release does not look.
+/// From a node that would apply, if only it reached every member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Appeal {
     pub identity: Identity,
@@ -124,8 +125,9 @@ mod tests {
 
     #[test]
     fn the_last_release_is_understood() {
-        tidepool_fuzz::recorded::<(Request, crate::state::Proposal)>("lease-requests");
-        tidepool_fuzz::recorded::<Response>("lease-responses");
-        tidepool_fuzz::recorded::<Consultation>("keeper-consultations");
+        tidepool_fuzz::recorded::<crate::state::Proposal>("raft-log");
+        tidepool_fuzz::recorded_message::<Request>("lease-requests");
+        tidepool_fuzz::recorded_message::<Response>("lease-responses");
+        tidepool_fuzz::recorded_message::<Consultation>("keeper-consultations");
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Duty, Member, View};
-use tidepool_base::{ClusterId, Epoch, Format, Incarnation, planted};
+use tidepool_base::{Build, ClusterId, Epoch, Format, Incarnation, planted};
 use tidepool_store_client::StoreMap;
 
 /// Numbers the leaderships of one store. Consensus supplies it.
@@ -36,9 +36,11 @@ pub struct State {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredAdditions", into = "StoredAdditions")]
 struct Additions {
-    /// Since format 15. Whether it is there *is* the cluster's format.
+    /// A log from before format 16 must make the same state as it did, and some of those kept no such list.
     dead: Option<Vec<Member>>,
     map: Arc<StoreMap>,
+    format: Format,
+    build: Option<Build>,
 }
 
 /// Variants are only ever added, at the end.
@@ -47,28 +49,26 @@ enum StoredAdditions {
     Format10,
     Format11 { dead: Vec<Member> },
     Placed { dead: Option<Vec<Member>>, map: Arc<StoreMap> },
+    Format16 { dead: Option<Vec<Member>>, map: Arc<StoreMap>, format: Format, build: Option<Build> },
 }
 
 impl From<StoredAdditions> for Additions {
     fn from(stored: StoredAdditions) -> Additions {
+        let none = Additions::default();
         match stored {
-            StoredAdditions::Format10 => Additions::default(),
-            StoredAdditions::Format11 { dead } => {
-                Additions { dead: Some(dead), map: Arc::default() }
+            StoredAdditions::Format10 => none,
+            StoredAdditions::Format11 { dead } => Additions { dead: Some(dead), ..none },
+            StoredAdditions::Placed { dead, map } => Additions { dead, map, ..none },
+            StoredAdditions::Format16 { dead, map, format, build } => {
+                Additions { dead, map, format, build }
             }
-            StoredAdditions::Placed { dead, map } => Additions { dead, map },
         }
     }
 }
 
-/// Without a map it stays as an earlier release can read it.
 impl From<Additions> for StoredAdditions {
-    fn from(Additions { dead, map }: Additions) -> StoredAdditions {
-        match dead {
-            _ if map.cluster.is_some() => StoredAdditions::Placed { dead, map },
-            Some(dead) => StoredAdditions::Format11 { dead },
-            None => StoredAdditions::Format10,
-        }
+    fn from(Additions { dead, map, format, build }: Additions) -> StoredAdditions {
+        StoredAdditions::Format16 { dead, map, format, build }
     }
 }
 
@@ -109,36 +109,23 @@ pub struct Proposal {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// The first step of `init`. Only the first one counts.
-    Create {
-        cluster: ClusterId,
-    },
+    Create { cluster: ClusterId },
     /// The last step of `init`, once every store knows its cluster. Only the first one counts.
-    Open {
-        verifier: String,
-    },
+    Open { verifier: String },
+    /// Those of this release have no applicants: see `Admit`.
     Change(Changes),
     /// After an operator accepted the loss of a store: evicts everyone, and skips the numbers
     /// that only the lost store may have known to be used.
-    Leap {
-        id: u64,
-    },
+    Leap { id: u64 },
     /// Before a restore: nodes that join from now on are numbered above `past`, so that they make
     /// no id that the backup's cluster had made.
-    SkipIncarnations {
-        past: Incarnation,
-    },
+    SkipIncarnations { past: Incarnation },
     /// Once every process knows the format. There is no way back.
-    Upgrade {
-        format: Format,
-    },
-    /// A dead node is not expected back. Since format 15.
-    Forget {
-        name: String,
-    },
+    Upgrade { format: Format },
+    /// A dead node is not expected back.
+    Forget { name: String },
     /// The members stay as they are.
-    NextEpoch {
-        spent: Epoch,
-    },
+    NextEpoch { spent: Epoch },
     /// Demotes a member, or gives it its share back.
     Assign {
         member: Incarnation,
@@ -148,6 +135,8 @@ pub enum Command {
     },
     /// The next map of the stores. Of two that were made from the same one, only the first counts.
     Place(Arc<StoreMap>),
+    /// Changes whose applicants are all of that build. They join only if the members are of it too, or there are none.
+    Admit(Build, Changes),
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -192,6 +181,7 @@ impl State {
             Command::Open { .. } if self.cluster.is_none() => {}
             Command::Open { verifier } => _ = self.verifier.get_or_insert(verifier.clone()),
             Command::Change(changes) => self.change(changes),
+            Command::Admit(build, changes) => self.admit_of(*build, changes),
             Command::Leap { id } => self.leap(*id),
             Command::SkipIncarnations { past } => {
                 self.last_incarnation = self.last_incarnation.max(*past);
@@ -214,7 +204,28 @@ impl State {
     }
 
     pub fn format(&self) -> Format {
-        if self.additions.dead.is_some() { Format::NEWEST } else { Format::OLDEST }
+        self.additions.format.max(Format::OLDEST)
+    }
+
+    /// That of all members, or of the last ones. Releases before format 16 did not tell.
+    pub fn build(&self) -> Option<Build> {
+        self.additions.build
+    }
+
+    /// Nodes of two builds would misread each other, so they are never members together.
+    pub(crate) fn is_open_to(&self, build: Build) -> bool {
+        self.view.members.is_empty() || self.build() == Some(build)
+    }
+
+    fn admit_of(&mut self, build: Build, changes: &Changes) {
+        if !self.is_open_to(build) {
+            return self.change(&Changes { join: BTreeMap::new(), ..changes.clone() });
+        }
+        self.additions.dead.get_or_insert_default();
+        self.change(changes);
+        if !self.view.members.is_empty() {
+            self.additions.build = Some(build);
+        }
     }
 
     /// Empty until a leader has taken over the one that its store was founded with.
@@ -223,9 +234,11 @@ impl State {
     }
 
     fn upgrade(&mut self, format: Format) {
-        // The consensus log may be from when format 15 was called 5, 7, 9, 11 or 13.
-        if matches!(format, Format(5 | 7 | 9 | 11 | 13 | 15..)) {
-            self.additions.dead.get_or_insert_default();
+        match format {
+            Format(16..) => self.additions.format = self.additions.format.max(format),
+            // In the logs of earlier releases, an odd format began the list of the dead.
+            Format(5 | 7 | 9 | 11 | 13 | 15) => _ = self.additions.dead.get_or_insert_default(),
+            Format(_) => {}
         }
     }
 
@@ -388,12 +401,45 @@ impl State {
     }
 
     pub(crate) fn join(&mut self, application: Application) {
-        self.change(&Changes { join: [(String::new(), application)].into(), ..Changes::default() });
+        let join = [(String::new(), application)].into();
+        self.admit_of(Build::default(), &Changes { join, ..Changes::default() });
     }
 
     pub(crate) fn evict(&mut self, node: u64) {
         let evict =
             self.member_named(&node.to_string()).map(|it| it.incarnation).into_iter().collect();
         self.change(&Changes { evict, ..Changes::default() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn apply(state: &mut State, command: Command) {
+        state.apply(1, &Proposal { term: 1, command });
+    }
+
+    #[test]
+    fn of_two_proposals_for_two_builds_only_the_first_admits() {
+        let mut state = State::of_nodes(0);
+        let admit = |node: u64| {
+            let join = [(node.to_string(), state.application(node, node))].into();
+            Command::Admit(Build(node), Changes { join, ..Changes::default() })
+        };
+        for command in [admit(1), admit(2)] {
+            apply(&mut state, command);
+        }
+        assert_eq!((state.view.members.len(), state.build()), (1, Some(Build(1))));
+    }
+
+    #[test]
+    fn the_format_only_rises_and_outlasts_a_snapshot() {
+        let (mut state, next) = (State::of_nodes(1), Format(Format::NEWEST.0 + 1));
+        for format in [next, Format::NEWEST, Format(13)] {
+            apply(&mut state, Command::Upgrade { format });
+        }
+        let stored: State = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+        assert_eq!((stored.format(), stored), (next, state));
     }
 }

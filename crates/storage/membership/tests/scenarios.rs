@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Duty, Slowness};
 use tidepool_base::storage::Reach;
-use tidepool_base::{ClusterId, Epoch, Incarnation, Moment, StoreId};
+use tidepool_base::{Build, ClusterId, Epoch, Incarnation, Moment, StoreId};
 use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_membership::{
     Caller, Changes, Command, Electorate, Identity, Keeper, KeeperOutput, LeaseClient, LeaseEvent,
@@ -87,10 +87,14 @@ impl Cluster {
     }
 
     fn start(&mut self, name: &str) {
+        self.start_build(name, Build::default());
+    }
+
+    fn start_build(&mut self, name: &str, build: Build) {
         let identity = Identity { name: name.to_owned(), ..Identity::default() };
         self.nodes.push(Node {
             name: name.to_owned(),
-            client: LeaseClient::new(identity, 3, self.nodes.len() as u64),
+            client: LeaseClient::new(identity, 3, self.nodes.len() as u64).of_build(build),
             incarnation: None,
             lease_until: Moment::ZERO,
             retired: Vec::new(),
@@ -872,4 +876,33 @@ fn a_grant_counts_only_once_its_committed_state_has_arrived() {
     assert!(lapses_without_states(&mut cluster), "it serves in a view that is out of date");
     cluster.run_until(500, |cluster| cluster.serves(0));
     assert_eq!(cluster.evictions(), 0);
+}
+
+#[test]
+fn a_node_of_another_build_joins_only_when_no_member_is_left() {
+    let mut cluster = Cluster::of(2);
+    cluster.start_build("new", Build(1));
+    cluster.nodes[0].running = false;
+    cluster.run(5000);
+    assert_eq!(cluster.names(), "node1");
+    cluster.nodes[1].running = false;
+    cluster.run_until(5000, |cluster| cluster.names() == "new");
+    cluster.nodes[0].running = true;
+    cluster.run(5000);
+    assert_eq!((cluster.names(), cluster.state.build()), ("new".into(), Some(Build(1))));
+}
+
+#[test]
+fn nodes_that_were_all_evicted_return_before_a_node_of_another_build_takes_over() {
+    let mut cluster = Cluster::of(2);
+    cluster.start_build("new", Build(1));
+    cluster.run(1000);
+    // Their next incarnations must wait, since these have ended young.
+    for round in 1..=3 {
+        cluster.evict(0);
+        cluster.evict(1);
+        cluster.run_until(1000, |cluster| cluster.evictions() >= round);
+        cluster.run_until(60_000, |cluster| cluster.serving() == 2);
+        assert_eq!(cluster.names(), "node0 node1");
+    }
 }

@@ -26,7 +26,7 @@ const VERSION: u8 = 1;
 const RESERVED_BYTES: usize = 256 << 10;
 
 /// All that a voter has promised.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub vote: Option<VoteOf<Types>>,
     pub snapshot: Option<(SnapshotMetaOf<Types>, State)>,

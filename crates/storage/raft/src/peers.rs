@@ -26,7 +26,7 @@ use crate::plane::Plane;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToVoter {
     Call {
         id: u64,
@@ -41,20 +41,20 @@ pub(crate) enum ToVoter {
     Consultation(Bytes),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     /// Asks for the voter's record, and whether it has recovered. It is answered also while the voter recovers.
     Recover,
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
-    Snapshot(VoteOf<Types>, SnapshotMetaOf<Types>, State),
+    Snapshot(VoteOf<Types>, SnapshotMetaOf<Types>, Box<State>),
     Transfer(TransferLeaderRequest<Types>),
     /// Asks whether the voter has a link to this third one.
     Reaches(StoreId),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum FromVoter {
     /// Empty if the voter is not running Raft.
     Answer {
@@ -211,7 +211,10 @@ impl RaftNetworkV2<Types> for Callee {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        Ok(self.peer.call_raft(Call::Snapshot(vote, snapshot.meta, snapshot.snapshot)).await?)
+        Ok(self
+            .peer
+            .call_raft(Call::Snapshot(vote, snapshot.meta, snapshot.snapshot.into()))
+            .await?)
     }
 
     async fn transfer_leader(
@@ -250,5 +253,17 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, target: u16, _: &EmptyNode) -> Callee {
         let Network(peers, plane) = self;
         Callee { peer: peers.get(StoreId(target)), plane: plane.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<crate::disk::Record>("raft-record");
+        tidepool_fuzz::recorded_message::<ToVoter>("raft-calls");
+        tidepool_fuzz::recorded_message::<FromVoter>("raft-answers");
     }
 }

@@ -446,7 +446,9 @@ impl Plane {
             Call::Vote(request) => encode(raft?.vote(request).await),
             Call::Transfer(request) => encode(raft?.handle_transfer_leader(request).await),
             Call::Snapshot(vote, meta, snapshot) => encode(
-                raft?.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot }).await,
+                raft?
+                    .install_full_snapshot(vote, openraft::Snapshot { meta, snapshot: *snapshot })
+                    .await,
             ),
         }
     }

@@ -148,3 +148,11 @@ impl Answer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded_message::<super::PeerMessage>("between-stores");
+    }
+}

@@ -6,7 +6,7 @@
 
 mod recorded;
 
-pub use recorded::{recorded, recorded_and_padded};
+pub use recorded::{recorded, recorded_and_padded, recorded_message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -69,7 +69,7 @@ use self::links::{Links, reader_of};
 use crate::admin;
 use crate::http::Monitored;
 use crate::process::{self, StopSignals};
-use crate::{NodeOptions, ServerError, http, watcher};
+use crate::{NodeOptions, ServerError, http, this_build, watcher};
 
 /// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
 const SHARD_OVERHEAD_MIB: usize = 96;
@@ -137,7 +137,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         watchdog::start(links.clone())?;
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         let threads = node.hubs.len();
-        tracing::info!(name, listen, sql = address, threads, "the node has started");
+        tracing::info!(name, listen, sql = address, threads, build = %this_build(), "the node has started");
         if Shortcuts::current() != Shortcuts::DEFAULT {
             tracing::warn!("its shortcuts are not as shipped: {}", Shortcuts::current());
         }
@@ -187,8 +187,9 @@ impl Process {
             let shard = Shard::new(config.clone(), index, switch, pushdown);
             Arc::new(Hub::new(index.into(), shard, shared.clone()))
         };
+        let supervisor = Supervisor::new(identity, stores, rand::random()).of_build(this_build());
         Ok(Process {
-            supervisor: Mutex::new(Supervisor::new(identity, stores, rand::random())),
+            supervisor: Mutex::new(supervisor),
             watched: watch::Sender::default(),
             catalogs: Arc::default(),
             hubs: (0..threads).map(hub).collect(),

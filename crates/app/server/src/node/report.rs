@@ -201,7 +201,8 @@ impl Process {
         NodeStatus {
             name: self.options.name.clone(),
             peers: self.shared.outbox.peer_reports(),
-            newest_format: *self.secret.formats().end(),
+            build: crate::this_build(),
+            newest_format: tidepool_base::Format::NEWEST,
             incarnation: self.ask_each(|node| node.incarnation()).into_iter().min(),
             epoch: view.epoch,
             obstacle: self.obstacle(),

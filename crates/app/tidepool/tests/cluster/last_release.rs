@@ -121,7 +121,7 @@ fn go_on_with_its_stores(fixture: &str) {
     written.assert_is_whole(&cluster, "acknowledged");
     for store in ["store0", "store1", "store2"] {
         let has = |format| cluster.dir().join(format!("{store}/tidepool-store-{format}")).exists();
-        eventually("the last release would not open it", || has(8) && !has(7) && !has(6));
+        eventually("the last release would not open it", || has(16) && !has(7) && !has(6));
     }
 
     // It would call with formats 4 to 5, or a later build with up to 13, and tells of the mismatch when it has read these.

@@ -1,44 +1,50 @@
-//! Two releases in one cluster.
+//! Nodes of two builds. `scripts/try-upgrade` does the same with two real ones.
 
-use tidepool_testbed::{Background, Cluster, eventually, fail, succeed};
+use std::path::{Path, PathBuf};
+
+use tidepool_testbed::{Background, Cluster, eventually, succeed};
 
 use crate::{Load, TIDEPOOL, words};
 
-const OLD_RELEASE: (&str, &str) = ("TIDEPOOL_NEWEST_FORMAT", "14");
+const OTHER: &str = "0123456789abcdef";
+const NODES: [&str; 3] = ["node0", "node1", "node2"];
+
+/// A copy of the program that has another digest of its source.
+fn other_build(directory: &Path) -> PathBuf {
+    let (path, own) = (directory.join("other"), tidepool_server::this_build().to_string());
+    std::fs::copy(TIDEPOOL, &path).unwrap();
+    let change = format!("s/{own}/{OTHER}/g");
+    succeed(std::process::Command::new("sed").env("LC_ALL", "C").args(["-i", &change]).arg(&path));
+    path
+}
 
 #[test]
-fn a_cluster_changes_its_release_and_its_format_under_load() {
-    let cluster = Cluster::start_in(&[OLD_RELEASE], TIDEPOOL, &[]);
-    let run = |line| succeed(&mut cluster.tidepool(&words(line)));
-    run("workload load --accounts 1000");
-    let mut load = Load::start(&cluster, "--clients 6 --seconds 8 --rate 500");
-    for name in ["store0", "node0", "store1", "node1", "store2", "node2"] {
-        let refusal = fail(&mut cluster.tidepool(&["upgrade"]));
-        assert!(refusal.contains("node2 knows no format after 14"), "{refusal}");
-        cluster.terminate(name);
-        cluster.restart(name);
-        cluster.wait_until_ready(name);
-        if name == "store0" {
-            load.wait_for_progress();
-        }
-    }
-    let status = run("status");
-    assert!(
-        status.contains("format 14") && status.contains("Ready for `tidepool upgrade`"),
-        "{status}"
-    );
-    run("upgrade");
+fn nodes_of_another_build_wait_for_the_last_member_and_give_the_cluster_back() {
+    let cluster = Cluster::start(TIDEPOOL, &[]);
+    let other = other_build(cluster.scratch());
+    let status = || cluster.tidepool(&["status"]).output().unwrap().stdout;
+    let shows = |text: &str| String::from_utf8_lossy(&status()).contains(text);
+    let start_other = |name: &str| {
+        Background::start(cluster.command(&other).args(&cluster.process(name).argv[1..]))
+    };
+    let own = format!("build {}", tidepool_server::this_build());
+    succeed(&mut cluster.tidepool(&words("workload load --accounts 1000")));
+    let mut load = Load::start(&cluster, "--clients 6 --seconds 10 --rate 500");
+    load.wait_for_progress();
 
-    // What format 15 has added: a dead node stays in sight until it is given up.
+    cluster.terminate("node0");
+    let mut first = start_other("node0");
+    while !first.error_line().contains(&format!("waiting for all nodes of {own} to stop")) {}
+    assert!(shows(&own) && !cluster.process("node0").is_ready());
+
+    cluster.kill("node1");
     cluster.kill("node2");
-    eventually("it is shown as dead", || {
-        let status = cluster.tidepool(&["status"]).output().unwrap().stdout;
-        String::from_utf8_lossy(&status).contains("node2 was evicted")
-    });
-    let argv = cluster.process("node2").argv;
-    let mut old = Background::start(cluster.command(&argv[0]).args(&argv[1..]).envs([OLD_RELEASE]));
-    while !old.error_line().contains("needs format 15") {}
-    run("drain node2");
+    let others = [first, start_other("node1"), start_other("node2")];
+    NODES.into_iter().for_each(|name| cluster.wait_until_ready(name));
+    assert!(shows(&format!("build {OTHER}")));
+
+    drop(others);
+    NODES.into_iter().for_each(|name| cluster.restart(name));
+    eventually("the first build serves again", || shows(&own) && shows("UP:"));
     load.finish();
-    assert!(!run("status").contains("node2"));
 }

@@ -33,6 +33,8 @@ pub struct Overview {
     pub time: u64,
     pub cluster: Option<String>,
     pub format: Option<u8>,
+    /// That of the nodes.
+    pub build: Option<String>,
     /// The processes that know a newer one, and that `tidepool upgrade` therefore does not wait for.
     pub ready_to_upgrade: Vec<String>,
     pub epoch: u32,
@@ -251,6 +253,7 @@ impl Overview {
             time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             cluster: after.cluster.map(|cluster| cluster.to_string()),
             format: after.format.map(|format| format.0),
+            build: after.build.map(|build| build.to_string()),
             // Until there is a leader, a store that has restarted knows only the format of its last snapshot.
             ready_to_upgrade: (after.newest_formats().filter(|_| after.leader.is_some()))
                 .filter_map(|(name, known)| (known? > after.format?).then_some(name))

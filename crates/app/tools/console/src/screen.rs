@@ -90,9 +90,10 @@ impl Display for Overview {
             )?;
         }
         if let (Some(cluster), Some(format)) = (&self.cluster, self.format) {
+            let build = self.build.as_ref().map(|it| format!(" build {it},")).unwrap_or_default();
             writeln!(
                 out,
-                "\nCluster {cluster}, format {format}, epoch {epoch}. * serves timestamps, or leads the stores."
+                "\nCluster {cluster}, format {format},{build} epoch {epoch}. * serves timestamps, or leads the stores."
             )?;
         }
         Ok(())

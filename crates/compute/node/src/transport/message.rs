@@ -368,9 +368,4 @@ mod tests {
     fn fuzz_messages() {
         tidepool_fuzz::decoder(|message: Message| _ = (message.is_vital(), message.urgency()));
     }
-
-    #[test]
-    fn the_last_release_is_understood() {
-        tidepool_fuzz::recorded::<Message>("between-nodes");
-    }
 }

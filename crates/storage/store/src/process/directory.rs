@@ -1,7 +1,7 @@
 //! A store's data directory.
 //!
 //! ```text
-//! tidepool-store-8    empty; its name gives the format, so no flipped bit can; holds the lock
+//! tidepool-store-16   empty; its name gives the format, so no flipped bit can; holds the lock
 //! encrypted-1a2b...   empty; its name tells which key, if there is one
 //! id-7                empty; its name gives the store's id, which the journals confirm
 //! lineage             tells this directory from a copy of it
@@ -18,15 +18,13 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 use parking_lot::Mutex;
-use tidepool_base::StoreId;
+use tidepool_base::{Format, StoreId};
 use tidepool_net::Secret;
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
-/// Must rise with every new kind of record, since an earlier release takes what it can't read for damage.
-const FORMAT: &str = "8";
-/// Are read as they are, until [`Marker::raise`].
-const OLD_FORMATS: [&str; 5] = ["3", "4", "5", "6", "7"];
+/// Up to 8, directories had numbers of their own. They are read as they are, until [`Marker::raise`].
+const OLDEST_READABLE: Format = Format(3);
 const KEY_PREFIX: &str = "encrypted-";
 const ID_PREFIX: &str = "id-";
 const FORMER_ADDRESS: &str = "former-address";
@@ -46,8 +44,9 @@ pub enum DirectoryError {
     Foreign { path: PathBuf, entry: String },
 
     #[error(
-        "the data directory {path:?} has format {found}, but this release reads format {FORMAT}; \
-         run the release that wrote it, or start this store empty to copy from its peers"
+        "the data directory {path:?} has format {found}, but this release reads none after {newest}; \
+         run the release that wrote it, or start this store empty to copy from its peers",
+        newest = Format::NEWEST
     )]
     Format { path: PathBuf, found: String },
 
@@ -70,6 +69,7 @@ pub enum DirectoryError {
 pub struct DataDirectory {
     path: PathBuf,
     pub(super) key: Option<[u8; 32]>,
+    format: Format,
     _lock: File,
 }
 
@@ -80,13 +80,14 @@ impl DataDirectory {
         let failed = |source| DirectoryError::Io { path: path.clone(), source };
         fs::create_dir_all(&path).map_err(failed)?;
         let names = entry_names(&path).map_err(failed)?;
-        let format = names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX));
-        match format {
-            Some(found) if found == FORMAT || OLD_FORMATS.contains(&found) => {}
-            Some(found @ ("1" | "2")) => {
-                return Err(DirectoryError::Ancient { path, found: found.to_owned() });
-            }
-            Some(found) => return Err(DirectoryError::Format { path, found: found.to_owned() }),
+        let format = match names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX)) {
+            Some(found) => match (found.parse().map(Format), found.to_owned()) {
+                (Ok(format), found) if format < OLDEST_READABLE => {
+                    return Err(DirectoryError::Ancient { path, found });
+                }
+                (Ok(format), _) if format <= Format::NEWEST => format,
+                (_, found) => return Err(DirectoryError::Format { path, found }),
+            },
             None => {
                 // The logs may have a file system of their own.
                 let is_log_disk = |name: &String| {
@@ -97,15 +98,16 @@ impl DataDirectory {
                 {
                     return Err(DirectoryError::Foreign { path, entry: entry.clone() });
                 }
+                Format::OLDEST
             }
-        }
-        let lock = File::create(marker_in(&path, format.unwrap_or(FORMAT))).map_err(failed)?;
+        };
+        let lock = File::create(marker_in(&path, format)).map_err(failed)?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(DirectoryError::Locked { path }),
             Err(TryLockError::Error(source)) => return Err(failed(source)),
         }
-        let directory = DataDirectory { path: path.clone(), key: None, _lock: lock };
+        let directory = DataDirectory { path: path.clone(), key: None, format, _lock: lock };
         directory.lay_out().map_err(failed)?;
         Ok(directory)
     }
@@ -154,8 +156,7 @@ impl DataDirectory {
     }
 
     pub fn marker(&self) -> Marker {
-        let old = OLD_FORMATS.iter().map(|it| marker_in(&self.path, it)).find(|it| it.exists());
-        Marker { directory: self.path.clone(), unraised: Mutex::new(old) }
+        Marker { directory: self.path.clone(), format: Mutex::new(self.format) }
     }
 
     pub fn lane(&self, lane: Lane) -> PathBuf {
@@ -187,25 +188,28 @@ impl DataDirectory {
 /// The file that says which releases may open a directory.
 pub struct Marker {
     directory: PathBuf,
-    /// The marker of an earlier release.
-    unraised: Mutex<Option<PathBuf>>,
+    format: Mutex<Format>,
 }
 
 impl Marker {
-    /// Keeps the last release out from now on. It must come before the store can finish a boot, since
-    /// that release would overlook the segments of this one.
-    pub fn raise(&self) -> io::Result<()> {
-        let mut unraised = self.unraised.lock();
-        if let Some(old) = &*unraised {
-            fs::rename(old, marker_in(&self.directory, FORMAT))?;
+    /// Keeps out the releases that don't know `format`. It must come before the store writes anything that is
+    /// new in that format, since they would take it for damage.
+    pub fn raise(&self, format: Format) -> io::Result<()> {
+        let mut marked = self.format.lock();
+        if *marked < format {
+            let [old, new] = [*marked, format].map(|it| marker_in(&self.directory, it));
+            // An earlier try may have got this far.
+            if !new.exists() {
+                fs::rename(old, new)?;
+            }
             sync_directory(&self.directory)?;
+            *marked = format;
         }
-        *unraised = None;
         Ok(())
     }
 }
 
-fn marker_in(directory: &Path, format: &str) -> PathBuf {
+fn marker_in(directory: &Path, format: Format) -> PathBuf {
     directory.join(format!("{MARKER_PREFIX}{format}"))
 }
 
@@ -255,16 +259,25 @@ mod tests {
 
     #[test]
     fn the_last_release_can_have_its_directory_back_until_the_marker_is_raised() {
-        for old in OLD_FORMATS {
+        for old in (3..=8).map(Format) {
             let root = tempfile::tempdir().unwrap();
-            let markers = || [old, FORMAT].map(|it| marker_in(root.path(), it).exists());
+            let markers = || [old, Format::OLDEST].map(|it| marker_in(root.path(), it).exists());
             File::create(marker_in(root.path(), old)).unwrap();
             let directory = DataDirectory::open(root.path()).unwrap();
             assert_eq!(markers(), [true, false]);
-            directory.marker().raise().unwrap();
+            directory.marker().raise(Format::OLDEST).unwrap();
             assert_eq!(markers(), [false, true]);
             assert!(matches!(DataDirectory::open(root.path()), Err(DirectoryError::Locked { .. })));
         }
+    }
+
+    #[test]
+    fn a_marker_never_falls_and_keeps_this_release_out_once_it_has_passed_it() {
+        let (root, next) = (tempfile::tempdir().unwrap(), Format(Format::NEWEST.0 + 1));
+        let marker = DataDirectory::open(root.path()).unwrap().marker();
+        marker.raise(next).unwrap();
+        marker.raise(Format::OLDEST).unwrap();
+        assert!(matches!(DataDirectory::open(root.path()), Err(DirectoryError::Format { .. })));
     }
 
     #[test]
@@ -286,7 +299,7 @@ mod tests {
     fn leaves_what_is_not_its_own_alone() {
         for (entry, complaint) in [
             ("PG_VERSION", "not a tidepool"),
-            ("tidepool-store-9", "format 9"),
+            ("tidepool-store-99", "format 99"),
             ("tidepool-store-2", "pg_dump"),
         ] {
             let root = tempfile::tempdir().unwrap();
