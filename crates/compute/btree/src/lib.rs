@@ -27,6 +27,6 @@ pub use intents::{Intents, Pending};
 pub use key_filter::KeyFilter;
 pub use leaf::{Horizon, Leaf, SnapshotTooOld};
 pub use packed::Step;
-pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT, with_intents};
+pub use page::{Body, Corrupt, FIRST_LEAF, Page, Position, ROOT, StoredChange, with_intents};
 pub use retired::Retired;
 pub use stride::Stride;

@@ -311,9 +311,9 @@ pub mod with_intents {
     }
 }
 
-/// A [`Change`] where it lies in a delta. Most go from there straight into the packed rows.
+/// A [`Change`] where it lies in a delta or a log. Most go from there straight into the packed rows.
 #[derive(Serialize, Deserialize)]
-enum StoredChange<'delta> {
+pub enum StoredChange<'delta> {
     Put(#[serde(with = "serde_bytes")] &'delta [u8]),
     Delete,
     Edit(Edits),

@@ -23,6 +23,8 @@ pub struct Config {
     pub busy_tail_writes: u32,
     /// For how many rounds no one must have read an index, before commits stop claiming its entries.
     pub rounds_before_waiver: u64,
+    /// A recovery that would leave more pending at some shard installs all its writes before it opens.
+    pub max_pending_bytes: usize,
 }
 
 impl Default for Config {
@@ -37,6 +39,7 @@ impl Default for Config {
             deltas_per_image: 48,
             busy_tail_writes: 8000,
             rounds_before_waiver: 20,
+            max_pending_bytes: 256 << 20,
         }
     }
 }

@@ -32,7 +32,7 @@ impl Departures {
         while self.ranges.pop_front_if(|(newest, ..)| *newest <= saved_through).is_some() {}
     }
 
-    pub fn custody(&self) -> Custody {
+    pub fn custody(&self, has_pages: bool, watermark: Timestamp) -> Custody {
         let Departures { ranges, forgotten_through } = self;
         let mut except: Vec<_> = ranges.iter().map(|(_, tree, it)| (*tree, it.clone())).collect();
         except.sort_by(|(a, first), (b, second)| (a, &first.start).cmp(&(b, &second.start)));
@@ -43,7 +43,7 @@ impl Departures {
             }
             overlaps
         });
-        Custody { after: *forgotten_through, except }
+        Custody { after: *forgotten_through, except, has_pages, watermark }
     }
 }
 
@@ -53,6 +53,9 @@ pub struct Custody {
     after: Timestamp,
     /// In order, and apart.
     except: Vec<(TreeId, KeyRange)>,
+    /// Or outlines.
+    pub has_pages: bool,
+    pub watermark: Timestamp,
 }
 
 impl Custody {

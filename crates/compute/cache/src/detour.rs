@@ -17,6 +17,7 @@ use tidepool_btree::Link;
 
 use crate::message::{Action, Message, Operation};
 use crate::outbox::Outbox;
+use crate::pending::Asker;
 use crate::pool::{Owned, Pool};
 use crate::sharers::{Revoked, Sharers};
 use crate::site::Site;
@@ -53,6 +54,13 @@ impl Pool {
             } else if owned.departing_to.is_some() {
                 // Its sharers don't travel with it. Its home holds operations until it has arrived.
                 return site.outbox.send(site.homes.of(id), Message::Operation(operation));
+            } else if estate.pending.is_none()
+                && site.pending.may_have(id.tree)
+                && !planted!(heir_skips_pending_writes)
+            {
+                // A dead heir may have absorbed it, and taken writes to its keys.
+                let range = estate.page.range.clone();
+                return site.ask_for_pending_writes(id.tree, range, Asker::Heir(operation));
             }
             if !planted!(sql_heir_forgets_vacancies) {
                 owned.sharers = Sharers::of_vacancies(site.homes.staying());
@@ -62,6 +70,8 @@ impl Pool {
                 owned.contents.stored.takes_deltas = false;
             }
             self.note_change(site, index, None);
+            let has_taken = self.take_pending(site, index, estate.pending.as_deref().unwrap_or(&[]));
+            mark!(heir_takes_pending_writes, has_taken);
         }
         let has_rows = estate.page.bequest().is_some();
         let is_absorbed_for_good = has_rows
@@ -152,7 +162,7 @@ mod tests {
         let detour = Detour {
             operation: site
                 .errand(page(80), Action::Glimpse { key: [200][..].into(), is_batched: false }),
-            first: Estate { number: 80, page: retired_from(200) },
+            first: Estate { number: 80, page: retired_from(200), pending: None },
             other: None,
             came_from: None,
             steps_right: 64,

@@ -108,7 +108,7 @@ impl PageCache {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.intake.is_empty() || !self.programs.postponed.is_empty()
+        !self.intake.is_empty() || !self.programs.postponed.is_empty() || self.can_drain()
     }
 
     /// Answers a probe with "no".
@@ -206,6 +206,11 @@ impl PageCache {
                 self.site.outbox.send(*owner, Message::Operation(operation))
             }
             Some(Entry::Moving(waiting)) => waiting.push(operation),
+            None if let Action::Drain { key, .. } = &operation.action
+                && let Some(range) = self.pool.outlines.fences_around(id, key) =>
+            {
+                self.site.answer_walk(&operation, range)
+            }
             None => match self.pool.revive(&mut self.site, &operation) {
                 Some(index) => self.execute(index, operation),
                 None => self.loads.load(&mut self.site, &mut self.pool, operation),

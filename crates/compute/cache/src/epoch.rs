@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId, mark, planted};
+use tidepool_base::{Incarnation, PageId, Shortcut, mark, planted};
 
 use crate::departures::Custody;
 use crate::directory::Homes;
@@ -39,11 +39,13 @@ impl PageCache {
 
         // A page's new home may load it and change it.
         let Site { homes, me, is_staying, directory, .. } = site;
-        let keeps_home = |page| !is_new_era && *is_staying && homes.of(page) == *me;
-        self.intake.held.extend(directory.retain(keeps_home));
+        let keeps_home = |page| *is_staying && homes.of(page) == *me;
+        self.intake.held.extend(directory.retain(|page| !is_new_era && keeps_home(page)));
         if !planted!(outline_outlives_epoch) {
-            pool.outlines.retain(keeps_home);
+            let outlasts_era = Shortcut::LazyReplay.is_on();
+            pool.outlines.retain(|page| (!is_new_era || outlasts_era) && keeps_home(page));
         }
+        mark!(outline_meets_eviction, is_new_era && !pool.outlines.is_empty());
         if is_new_era || !site.is_staying && !planted!(demoted_node_keeps_copies) {
             // No operation runs until every member has been through here, so no copy outlives this.
             pool.remove_copies();
@@ -66,6 +68,7 @@ impl PageCache {
     fn forget_era(&mut self) {
         self.intake.clear();
         self.writers.forget_era();
+        self.site.pending.enter_era();
         self.local_locks = Default::default();
         self.programs.postponed.clear();
         self.pool.contended.clear();
@@ -133,6 +136,7 @@ impl PageCache {
 
     /// Which of the changes that were installed here need no replay.
     pub fn custody(&self) -> Custody {
-        self.moves.departures.custody()
+        let has_pages = !self.pool.owned.is_empty() || !self.pool.outlines.is_empty();
+        self.moves.departures.custody(has_pages, self.pool.checkpoints.watermark)
     }
 }

@@ -42,6 +42,9 @@ impl PageCache {
     /// Runs an operation on the owned page at `index`, whose fences cover it.
     pub(crate) fn execute(&mut self, index: usize, mut operation: Operation) {
         let owned = &mut self.pool.owned[index];
+        if let Action::Drain { .. } = operation.action {
+            return self.site.answer_walk(&operation, owned.contents.page.range.clone());
+        }
         owned.remnant = owned.remnant.max(match self.site.waivers.covers_install(&operation) {
             true => Remnant::Outline,
             false => Remnant::for_operation(&operation),
@@ -264,7 +267,7 @@ impl PageCache {
                 outbox.answer(caller, Outcome::Granted(None));
             }
             Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
-            Action::Sample { .. } | Action::Cut { .. } => {
+            Action::Sample { .. } | Action::Cut { .. } | Action::Drain { .. } => {
                 unreachable!("it leaves no trace, and so has gone ahead")
             }
             Action::Survey { .. } => return survey(outbox, page, operation),

@@ -17,7 +17,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// If no more than this is unsaved, as after a DROP, then saving it is the way to free the logs' space.
 const LAST_BYTES: usize = 1 << 20;
 
-/// A retirement is the cache's own idea, and can wait.
+/// A retirement is the cache's own idea, and can wait. A drain can't, since the logs' space depends on it.
 fn is_wanted(operation: &Operation) -> bool {
     match &operation.action {
         Action::Detour(detour) => is_wanted(&detour.operation),

@@ -23,7 +23,7 @@ use crate::config::Config;
 use crate::contents::{Contents, Stored};
 use crate::floor::Traces;
 use crate::loads::Loads;
-use crate::message::{Action, Operation};
+use crate::message::{Action, Operation, REPLAY_NUMBER};
 use crate::pool::{Owned, Pool};
 use crate::site::Site;
 
@@ -97,6 +97,14 @@ impl Outlines {
     /// Returns what kind it was.
     pub fn forget(&mut self, id: PageId) -> Remnant {
         self.take(id).map_or(Remnant::Nothing, |outline| Remnant::with(&outline.keys))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_page.is_empty()
+    }
+
+    pub fn fences_around(&self, id: PageId, key: &[u8]) -> Option<KeyRange> {
+        self.by_page.get(&id).map(|it| &it.range).filter(|it| it.contains(key)).cloned()
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(PageId) -> bool) {
@@ -189,7 +197,9 @@ impl Pool {
     pub fn keep_outline(&mut self, site: &Site, id: PageId, owned: Owned) {
         let Owned { contents: Contents { page, stored, traces, .. }, hollow, .. } = owned;
         // A version from an earlier era may yet be outranked by a ghost, with other fences.
-        let is_certain = stored.takes_deltas && stored.version.epoch >= site.era;
+        // But no one else has had a hollow page since its version was certain.
+        let is_certain =
+            stored.takes_deltas && (stored.version.epoch >= site.era || hollow.is_some());
         if owned.remnant != Remnant::Nothing
             && is_certain
             && Shortcut::HollowPages.is_on()
@@ -226,7 +236,8 @@ impl Pool {
         };
         let outline = self.outlines.by_page.get(&id)?;
         let is_blind = needs_no_rows(&operation.action, outline.keys.as_deref())
-            || site.waivers.covers_install(operation);
+            || site.waivers.covers_install(operation)
+            || operation.transaction.number == REPLAY_NUMBER;
         if !is_blind || !outline.range.contains(key) {
             return None;
         }

@@ -41,6 +41,7 @@ mod nomination;
 mod outbox;
 mod overtaking;
 mod page_cache;
+mod pending;
 mod placement;
 mod pledges;
 mod pool;
@@ -80,6 +81,7 @@ pub use crate::message::{
 pub use crate::nomination::Nomination;
 pub use crate::outbox::{Event, Outbox};
 pub use crate::page_cache::PageCache;
+pub use crate::pending::PendingWrite;
 pub use crate::report::{Counters, HeldPage, HotPage, Obstacle, QueuedRow, Wait};
 pub use crate::shared_copies::SharedCopies;
 pub use crate::waivers::WaiverVotes;

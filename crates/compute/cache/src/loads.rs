@@ -10,7 +10,9 @@ use tidepool_base::{PageId, planted};
 use tidepool_btree::Page;
 
 use crate::contents::{Contents, Stored, next_version};
+use crate::hollow::Remnant;
 use crate::message::Operation;
+use crate::pending::{Asker, PendingWrites};
 use crate::pool::Pool;
 use crate::read_queue::ReadQueue;
 use crate::retire::sparse_bytes;
@@ -23,6 +25,39 @@ pub struct Loads {
     repeating: FxHashMap<PageId, StoredPage>,
     /// Pages that turned out, before the directory was complete, to have been dropped.
     pub vanished: Vec<PageId>,
+}
+
+/// A page as the stores have it.
+pub struct Loaded {
+    id: PageId,
+    contents: Contents,
+    ends_in_cut: bool,
+}
+
+impl Pool {
+    /// Ends a load, and returns the operations that may go on. A leaf that has asked for `pending` writes is not pruned yet.
+    pub fn take_in(
+        &mut self,
+        site: &mut Site,
+        Loaded { id, contents, ends_in_cut }: Loaded,
+        pending: Option<&[PendingWrites]>,
+    ) -> Vec<Operation> {
+        let index = self.insert(id, contents);
+        if !planted!(early_after_load) {
+            site.floors.note_release(&mut self.owned[index].contents.traces);
+        }
+        if pending.is_some_and(|it| self.take_pending(site, index, it)) {
+            // It may well be an index's, and the next blind write should not have to read it again.
+            self.owned[index].remnant = self.owned[index].remnant.max(Remnant::Outline);
+        } else if pending.is_some() || self.owned[index].memory_bytes() > site.config.max_page_bytes {
+            self.prune(site, index);
+        }
+        self.note_if_deserted(site, index);
+        if ends_in_cut && !planted!(cut_not_repeated) {
+            self.note_change(site, index, None);
+        }
+        self.awaited.remove(&id).expect("the page was asked for")
+    }
 }
 
 impl Loads {
@@ -73,7 +108,7 @@ impl Loads {
             (Some(index), StoredPage::Dropped) => {
                 let waiting = pool.discard_hollow(site, index);
                 pool.awaited.insert(id, waiting);
-            }
+                        }
             (Some(index), _) => return pool.fill(site, index, found),
             (None, _) if self.repeat_if_in_doubt(site, pool, id, &found) => return Vec::new(),
             (None, _) => {}
@@ -88,14 +123,16 @@ impl Loads {
         id: PageId,
         found: StoredPage,
     ) -> Vec<Operation> {
-        let waiting = pool.awaited.remove(&id).expect("the page was asked for");
         let ends_in_cut = matches!(&found, StoredPage::Present { bytes, deltas: 0, .. } if Page::is_cut_image(bytes));
+        let may_lack_writes = site.pending.may_have(id.tree);
+        let horizon = pool.checkpoints.horizon.as_ref();
+        let horizon = horizon.filter(|_| !may_lack_writes || planted!(pruned_before_pending_writes));
         let contents = match found {
             StoredPage::Present { version, bytes, deltas } => {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.
                 let page = site
                     .waivers
-                    .load(id.tree, &bytes, pool.checkpoints.horizon.as_ref())
+                    .load(id.tree, &bytes, horizon)
                     .unwrap_or_else(|why| panic!("page {id}: {why}"));
                 let is_recent = |last| site.now - last < site.config.checkpoint_lag;
                 let comes_and_goes = pool.last_eviction.is_some_and(is_recent);
@@ -109,6 +146,7 @@ impl Loads {
             }
             StoredPage::Dropped => {
                 pool.outlines.forget(id);
+                let waiting = pool.awaited.remove(&id).expect("the page was asked for");
                 waiting.into_iter().for_each(|operation| site.refuse_dropped(operation));
                 if site.is_open {
                     site.tell_home_of_eviction(id);
@@ -119,21 +157,16 @@ impl Loads {
             }
         };
         if self.may_have_been_retired(site, id, &contents) {
-            self.write_before_use(site, pool, id, contents, waiting);
+            self.write_before_use(site, pool, id, contents);
             return Vec::new();
         }
-        let index = pool.insert(id, contents);
-        if !planted!(early_after_load) {
-            site.floors.note_release(&mut pool.owned[index].contents.traces);
+        let loaded = Loaded { id, contents, ends_in_cut };
+        if may_lack_writes && loaded.contents.page.leaf().is_some() {
+            let range = loaded.contents.page.range.clone();
+            site.ask_for_pending_writes(id.tree, range, Asker::Load(Box::new(loaded)));
+            return Vec::new();
         }
-        if pool.owned[index].memory_bytes() > site.config.max_page_bytes {
-            pool.prune(site, index);
-        }
-        pool.note_if_deserted(site, index);
-        if ends_in_cut && !planted!(cut_not_repeated) {
-            pool.note_change(site, index, None);
-        }
-        waiting
+        pool.take_in(site, loaded, None)
     }
 
     /// If what was loaded is a cut that a dead owner may have overruled, starts to write it again.
@@ -172,9 +205,7 @@ impl Loads {
         pool: &mut Pool,
         id: PageId,
         mut contents: Contents,
-        waiting: Vec<Operation>,
     ) {
-        pool.awaited.insert(id, waiting);
         let version = next_version(contents.stored.version, site.epoch);
         self.write_and_load(site, pool, id, version, contents.page.take_image().into());
     }

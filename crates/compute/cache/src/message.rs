@@ -226,6 +226,11 @@ pub enum Action {
         key: Key,
         prepared: TransactionId,
     },
+    /// Has the key's leaf loaded, unless it is known to have its pending writes (`pending/keeper.rs`).
+    Drain {
+        key: Key,
+        walk: usize,
+    },
 }
 
 impl Action {
@@ -248,6 +253,7 @@ impl Action {
             | Action::Redeem { key, .. }
             | Action::Inquire { key }
             | Action::Withdraw { key, .. }
+            | Action::Drain { key, .. }
             | Action::Retire { start: key }
             | Action::RemoveLink { link: Link { start: key, .. } }
             | Action::AddLink { link: Link { start: key, .. }, .. } => Some(Position::At(key)),
@@ -316,6 +322,7 @@ impl Action {
         match self {
             Action::Read { is_bulk, .. } | Action::Scan { is_bulk, .. } => *is_bulk,
             Action::Retire { .. } | Action::RemoveLink { .. } | Action::NameHeir { .. } => true,
+            Action::Drain { .. } => true,
             Action::Detour(detour) => detour.operation.action.is_background(),
             _ => false,
         }
@@ -364,11 +371,17 @@ pub(crate) struct Estate {
     pub(crate) number: u64,
     #[serde(with = "tidepool_btree::with_intents")]
     pub(crate) page: Page,
+    /// The pending writes to its keys, once they have been asked for.
+    pub(crate) pending: Option<Vec<crate::pending::PendingWrites>>,
 }
 
 impl Detour {
     pub(crate) fn estate(&self) -> &Estate {
         self.other.as_ref().unwrap_or(&self.first)
+    }
+
+    pub(crate) fn estate_mut(&mut self) -> &mut Estate {
+        self.other.as_mut().unwrap_or(&mut self.first)
     }
 
     pub(crate) fn position(&self) -> Position<'_> {
@@ -765,6 +778,7 @@ pub enum Message {
     /// A lock that was granted under a copy. It comes before the word that the copy is gone.
     Surrendered(SharedLock),
     Waiver(TreeId, crate::waivers::WaiverMessage),
+    Pending(crate::pending::PendingMessage),
 }
 
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.

@@ -149,6 +149,7 @@ impl PageCache {
                 let deferred = self.pool.handle_revoked(&self.site, from, page);
                 self.dispatch_all(deferred);
             }
+            Message::Pending(message) => self.handle_pending(from, message),
             Message::Arrived { page } if !is_current => self.add_holdings(from, [page]),
             Message::Evicted { page } if !is_current && !planted!(late_eviction_ignored) => {
                 self.site.directory.forget(page, from)
@@ -208,6 +209,7 @@ impl PageCache {
 
     /// Ends a batch of input: starts splits, evicts, and now and then writes pages out.
     pub fn maintain(&mut self) {
+        self.drain_pending_writes();
         self.work_off_backlog();
         self.programs.begin_batch();
         let mut taken = 0_usize;
@@ -274,6 +276,7 @@ impl PageCache {
             owned_pages: self.pool.owned.len() as u64,
             copied_pages: self.pool.copied_pages().len() as u64,
             cache_bytes: (self.pool.memory_bytes() + self.router.routes.memory_bytes()) as u64,
+            pending_writes: self.site.pending.keeper().writes_left() as u64,
             ..self.site.counters
         }
     }
@@ -287,6 +290,7 @@ impl PageCache {
             && self.router.routes.fetching.is_empty()
             && self.router.routes.surveying.is_empty()
             && !self.has_backlog()
+            && self.site.pending.keeper().is_idle()
             && !self.writers.hold_operations()
             && self.moves.in_flight == 0
             && self.pool.checkpoints.handed_over.is_empty()

@@ -30,6 +30,8 @@ pub struct Counters {
     pub owned_pages: u64,
     pub copied_pages: u64,
     pub cache_bytes: u64,
+    /// Logged writes that it keeps for pages which have yet to be loaded.
+    pub pending_writes: u64,
 }
 
 /// A page that this node owns, and what happened on it in the last whole second.

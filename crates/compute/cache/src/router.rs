@@ -165,7 +165,7 @@ impl Router {
     ) -> Option<Operation> {
         let id = operation.page;
         let mut heir = page.retired().expect("it was just seen").heir;
-        let estate = Estate { number: id.number, page };
+        let estate = Estate { number: id.number, page, pending: None };
         site.counters.detours += 1;
         let mut reached = None;
         if let Action::Detour(detour) = &mut operation.action {

@@ -1,13 +1,14 @@
 //! What every part of the cache works with: where this shard stands among the others, and its outbox.
 
 use rustc_hash::FxHashSet;
-use tidepool_base::{Epoch, Incarnation, Moment, PageId, TransactionId, TreeId, planted};
+use tidepool_base::{Epoch, Incarnation, KeyRange, Moment, PageId, TransactionId, TreeId, planted};
 
 use crate::config::Config;
 use crate::directory::{Directory, Homes, OwnerHints};
 use crate::floor::Floors;
 use crate::message::{Action, Message, Operation, Outcome, REPLAY_NUMBER, Ticket};
 use crate::outbox::Outbox;
+use crate::pending::Pending;
 use crate::report::Counters;
 use crate::waivers::Waivers;
 
@@ -27,6 +28,7 @@ pub struct Site {
     pub owner_hints: OwnerHints,
     pub floors: Floors,
     pub waivers: Waivers,
+    pub pending: Pending,
     pub dropped: DroppedTrees,
     pub counters: Counters,
     pub outbox: Outbox,
@@ -59,6 +61,7 @@ impl Site {
             owner_hints: OwnerHints::default(),
             floors: Floors::default(),
             waivers: Waivers::default(),
+            pending: Pending::default(),
             dropped: DroppedTrees::default(),
             counters: Counters::default(),
             outbox: Outbox::new(me),
@@ -89,6 +92,7 @@ impl Site {
                 let surveyed = Message::Surveyed { tree, links, next: None };
                 return self.outbox.send(operation.transaction.node, surveyed);
             }
+            Action::Drain { .. } => return self.answer_walk(&operation, KeyRange::default()),
             Action::Detour(detour) => return self.refuse_dropped(detour.operation),
             Action::LockMany { ref keys, .. } => {
                 for ticket in (operation.ticket.0..).take(keys.len()).map(Ticket) {

@@ -323,6 +323,11 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             } else {
                 CacheConfig::default().busy_tail_writes
             },
+            max_pending_bytes: if seed % 7 == 5 {
+                1 << (8 + seed / 7 % 8)
+            } else {
+                CacheConfig::default().max_pending_bytes
+            },
             ..CacheConfig::default()
         },
         // Small commits use gaps too, except in a fifth of the seeds, which run as shipped.

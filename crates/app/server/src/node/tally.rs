@@ -54,6 +54,7 @@ pub(super) const COUNTERS: &[Metric] = &[
 pub(super) const GAUGES: &[Metric] = &[
     ("open_transactions", "Transactions that have not ended.", |it| it.open_transactions),
     ("untrimmed_log_bytes", "What a recovery would replay.", |it| it.untrimmed_log_bytes),
+    ("pending_writes", "Logged writes that wait for their pages, after a recovery.", |it| it.cache.pending_writes),
     ("stuck_logs", "Threads whose log has not been trimmed for 15 s.", |it| it.stuck_logs),
     ("owned_pages", "Pages that this node owns.", |it| it.cache.owned_pages),
     ("copied_pages", "Pages that it holds a read right to.", |it| it.cache.copied_pages),

@@ -444,7 +444,7 @@ impl LiveShard {
             || stamps.has_unsent() && standing.is_open()
             || log.can_append()
             || log.space.wants_to_ask()
-            || self.recovery.replay.can_continue()
+            || self.recovery.replay.can_continue(&self.services)
             || cache.has_backlog()
             || !outbox.storage.is_empty()
             || cache.has_storage_commands()

@@ -5,7 +5,7 @@
 //! | `Entering` | `Entered` from all | no page is in transit, no old timestamp or read right is live |
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
 //! | `Listing` | `Listed` from all | the directory is complete |
-//! | `Replaying` | `Dealt`, and then `Replayed` from all | every logged commit is installed |
+//! | `Replaying` | `Dealt`, `Announced` and `Replayed` from all | every logged commit is installed, or pending |
 //! | `Relocking` | `Relocked` from all | open and prepared transactions hold their locks again |
 //!
 //! A node reaches each of those barriers with the last of its shards (`transport/merge.rs`).
@@ -14,7 +14,7 @@
 //! replaying and relocking are skipped. That is all the difference between a node joining and a node dying.
 
 use tidepool_base::control::View;
-use tidepool_base::{Timestamp, planted};
+use tidepool_base::{Shortcut, Timestamp, planted};
 
 use crate::recovery::prepared::prefetch_records;
 use crate::recovery::relock::Relock;
@@ -107,9 +107,10 @@ impl Recovery {
                     if progress.is_recovered { Step::Open } else { Step::Replaying }
                 }
                 Step::Replaying if is_passed(Barrier::Replayed) => Step::Relocking,
-                Step::Replaying if is_passed(Barrier::Dealt) => {
+                Step::Replaying if is_passed(Barrier::Announced) => {
                     return self.replay.expect_no_more(shard);
                 }
+                Step::Replaying if is_passed(Barrier::Dealt) => return self.replay.announce(shard),
                 Step::Relocking if is_passed(Barrier::Relocked) => Step::Open,
                 Step::Relocking if planted!(open_before_relocking) && self.relock.is_done() => {
                     Step::Open
@@ -139,7 +140,14 @@ impl Recovery {
     }
 
     fn send_holdings(&self, shard: &mut Services) {
-        if !self.progress.is_recovered {
+        if self.progress.is_recovered {
+            if !planted!(newcomer_misses_pending_writes) {
+                shard.cache.announce_pending_writes();
+            }
+        } else {
+            if shard.cache.is_replay_eager() || !Shortcut::LazyReplay.is_on() {
+                shard.cache.make_replay_eager();
+            }
             let custody = Box::new(shard.cache.custody());
             shard.broadcast(Message::Custody(custody));
         }
@@ -155,6 +163,7 @@ impl Recovery {
 
     fn open(&mut self, shard: &mut Services, transactions: &mut Transactions) {
         if !std::mem::replace(&mut self.has_recovered, true) {
+            shard.cache.end_replay();
             shard.metrics.recoveries += u64::from(!self.progress.is_recovered);
             shard.table_locks.redefine(tidepool_protocol::Redefinition::Anything);
             shard.table_locks.note_caught_up();

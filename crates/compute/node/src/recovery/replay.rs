@@ -5,6 +5,9 @@
 //! repeated and reordered, so no one needs to know which pages were lost, and the logs need no
 //! merging: each page puts what it gets in order.
 //!
+//! A *lazy* replay installs only the newest writes, which a cached page may lack. It leaves the others pending, for their
+//! pages to take when they are next loaded (`cache/src/pending/`). That costs so little that no entries are dealt out.
+//!
 //! Most of a survivor's own writes are skipped all the same. It remembers where each was installed,
 //! and if that node is still a member, it vouches for the write or says that its page has left.
 //! That word holds for the writes of earlier eras too, so evictions in a row don't add up. It goes for the records that it forwarded too, so it replays those from copies of its own.
@@ -14,16 +17,20 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Incarnation, Timestamp, TransactionId, mark, planted};
-use tidepool_cache::{Action, Custody, REPLAY_NUMBER, Ticket};
+use tidepool_base::{Change, Incarnation, Key, Timestamp, TransactionId, TreeId, mark, planted};
+use tidepool_cache::{Action, Custody, PendingWrite, REPLAY_NUMBER, Ticket};
 
 use crate::services::Services;
 use crate::transport::message::{Barrier, Message};
-use crate::wal::{Entry, LoggedWrite, LoggedWrites, time_of_day_in};
+use crate::wal::{Entry, LoggedWrites, time_of_day_in};
 
 const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
+/// No leaf is loaded until a lazy replay has been through all logs. So rather than wait for its installs, it turns eager.
+const MAX_LAZY_INSTALLS_IN_FLIGHT: usize = 4 * MAX_INSTALLS_IN_FLIGHT;
 /// Bounds the pause that one step can cause, so that the lease is renewed on time.
-const MAX_WRITES_PER_STEP: usize = 4096;
+const MAX_WRITES_PER_STEP: usize = 32_768;
+/// An install counts for so many writes that are passed over or left pending.
+const WRITES_PER_INSTALL: usize = 8;
 const READ_AHEAD_ENTRIES: usize = 4096;
 /// About as much of a log as is dealt to one shard at a time: a millisecond's work.
 const HAND_BYTES: usize = 32 << 10;
@@ -49,8 +56,11 @@ pub struct Replay {
     custodies: BTreeMap<Incarnation, Custody>,
     installs_in_flight: usize,
     is_running: bool,
-    /// In this epoch: whether this shard has said that it deals no more, and whether all have.
+    /// Every cached page has the commits through here.
+    cached_through: Timestamp,
+    /// In this epoch: whether this shard has said that it deals no more, what it keeps, and whether all have said both.
     has_dealt: bool,
+    has_announced: bool,
     have_all_dealt: bool,
     hands_dealt: usize,
     /// The commits that it has come across whose nodes may not know that they are durable.
@@ -65,7 +75,8 @@ impl Replay {
         installed_in_ended_era: Option<RangeInclusive<Timestamp>>,
         saved_through: Timestamp,
     ) {
-        (self.is_running, self.has_dealt, self.have_all_dealt) = (false, false, false);
+        (self.is_running, self.has_dealt, self.has_announced, self.have_all_dealt) =
+            Default::default();
         if let Some(newest) = installed_in_ended_era {
             let eras = std::mem::take(&mut self.installed).into_iter().chain([newest]);
             *self = Replay {
@@ -82,8 +93,8 @@ impl Replay {
         self.custodies.insert(member, custody);
     }
 
-    fn is_in_custody(&self, write: &LoggedWrite, owner: Incarnation) -> bool {
-        let covers = |it: &Custody| it.covers(write.timestamp, write.row.tree, &write.row.key);
+    fn is_in_custody(&self, tree: TreeId, write: PendingWrite<'_>, owner: Incarnation) -> bool {
+        let covers = |it: &Custody| it.covers(write.timestamp, tree, write.key);
         let was_installed = match planted!(custody_covers_replayed_writes) {
             true => self.installed.last().is_some_and(|it| write.timestamp <= *it.end()),
             false => self.installed.iter().any(|it| it.contains(&write.timestamp)),
@@ -92,10 +103,16 @@ impl Replay {
     }
 
     /// Whether a step would get further without waiting for anything.
-    pub fn can_continue(&self) -> bool {
-        self.is_running
-            && !self.entries.is_empty()
-            && self.installs_in_flight < MAX_INSTALLS_IN_FLIGHT
+    pub fn can_continue(&self, shard: &Services) -> bool {
+        self.is_running && self.has_writes(shard) && !self.awaits_installs(shard)
+    }
+
+    fn has_writes(&self, shard: &Services) -> bool {
+        !self.entry.is_empty() || !self.entries.is_empty() || shard.cache.has_due_writes()
+    }
+
+    fn awaits_installs(&self, shard: &Services) -> bool {
+        self.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT && shard.cache.is_replay_eager()
     }
 
     pub fn seal_share(&mut self, shard: &mut Services) {
@@ -122,8 +139,17 @@ impl Replay {
                 self.unread.push_back((log, 0));
             }
         }
-        self.is_running = true;
+        (self.is_running, self.cached_through) = (true, self.find_cached_through());
         self.proceed(shard);
+    }
+
+    /// The latest watermark of all members, so that a replay which starts again finds no later one. The pages that the
+    /// first has loaded may lack any write that it was to install.
+    fn find_cached_through(&self) -> Timestamp {
+        let has_pages = self.custodies.values().any(|it| it.has_pages);
+        let watermarks = self.custodies.values().map(|it| it.watermark);
+        let latest = watermarks.max().filter(|_| has_pages && !planted!(newest_writes_left_pending));
+        latest.unwrap_or(Timestamp::MAX)
     }
 
     pub fn handle_log_read(
@@ -147,7 +173,7 @@ impl Replay {
         let view = &shard.standing.view;
         let players = Vec::from_iter(view.staying_shards());
         // With as many logs as shards, all have their hands full.
-        let is_worthwhile = self.is_running && view.former.len() < players.len();
+        let is_worthwhile = self.is_running && view.former.len() < players.len() && shard.cache.is_replay_eager();
         let (dealt, kept): (Vec<_>, _) =
             entries.into_iter().partition(|it| is_worthwhile && it.len() <= MOST_DEALT_ENTRY_BYTES);
         self.take_on(kept);
@@ -168,8 +194,20 @@ impl Replay {
         entries.into_iter().rev().for_each(|entry| self.entries.push_front(entry.into()));
     }
 
+    /// Once all have dealt.
+    pub fn announce(&mut self, shard: &mut Services) {
+        if !std::mem::replace(&mut self.has_announced, true) {
+            shard.cache.announce_pending_writes();
+            shard.reach(Barrier::Announced);
+            if planted!(load_passes_unannounced_writes) {
+                shard.cache.begin_asking_keepers();
+            }
+        }
+    }
+
     pub fn expect_no_more(&mut self, shard: &mut Services) {
         if !std::mem::replace(&mut self.have_all_dealt, true) {
+            shard.cache.begin_asking_keepers();
             self.proceed(shard);
         }
     }
@@ -200,55 +238,94 @@ impl Replay {
             self.reading = Some(true);
             shard.outbox.storage.push_back(StorageCommand::ReadLog { log, from });
         }
-        if self.unread.is_empty()
-            && self.reading != Some(true)
-            && !std::mem::replace(&mut self.has_dealt, true)
-        {
-            shard.reach(Barrier::Dealt);
+        let mut work = 0;
+        while work < MAX_WRITES_PER_STEP && !self.awaits_installs(shard) {
+            if let Some((tree, write)) = shard.cache.take_due_write() {
+                work += self.install(shard, tree, write);
+            } else if !self.entry.is_empty() {
+                let mut entry = std::mem::take(&mut self.entry);
+                // The stores have checked the bytes, so this is a bug or a newer release's log.
+                work += entry
+                    .skim(|transaction, tree, write| self.replay(shard, transaction, tree, write))
+                    .unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
+                self.entry = entry;
+            } else if let Some(entry) = self.entries.pop_front() {
+                (self.entry, self.owners) = (LoggedWrites::of(entry.bytes), entry.owners.into_iter());
+            } else {
+                break;
+            }
         }
 
-        let id = TransactionId { node: shard.me, number: REPLAY_NUMBER };
-        for _ in 0..MAX_WRITES_PER_STEP {
-            if self.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT {
-                return;
-            }
-            let Some(write) = self.entry.next() else {
-                let Some(entry) = self.entries.pop_front() else { return self.finish(shard) };
-                self.entry = LoggedWrites::of(entry.bytes);
-                self.owners = entry.owners.into_iter();
-                continue;
-            };
-            // The stores have checked the bytes, so this is a bug or a newer release's log.
-            let write = write.unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
-            let commit = (write.transaction, write.timestamp);
-            if write.timestamp > shard.progress.watermark
-                && self.found.last() != Some(&commit)
-                && !planted!(chain_outcome_not_told)
-            {
-                self.found.push(commit);
-            }
-            let owner = self.owners.next().filter(|&owner| owner != Incarnation::default());
-            if owner.is_none() && is_left_to_its_node(shard, &write) {
-                mark!(replay_leaves_record_to_its_node);
-                continue;
-            }
-            let owner = owner.filter(|_| !shard.log.strays.contains(&write.timestamp));
-            let is_safe = write.row.tree == tidepool_base::TreeId::EVENTS
-                || owner.is_some_and(|owner| self.is_in_custody(&write, owner));
-            if write.timestamp > shard.progress.saved_through && !is_safe {
-                self.installs_in_flight += 1;
-                shard.metrics.replayed_writes += 1;
-                let (key, timestamp, change) = (write.row.key, write.timestamp, write.change);
-                let install = Action::Install { key, timestamp, change, may_linger: false };
-                shard.cache.submit(id, Ticket(1), write.row.tree, None, install);
-            }
+        let is_through = self.begun.contains(&shard.me) && !self.has_writes(shard);
+        if self.unread.is_empty()
+            && self.reading != Some(true)
+            && (is_through || shard.cache.is_replay_eager())
+            && !std::mem::replace(&mut self.has_dealt, true)
+        {
+            shard.cache.send_pending_writes();
+            shard.reach(Barrier::Dealt);
         }
+        if is_through {
+            self.finish(shard);
+        }
+    }
+
+    /// Returns how much work it was.
+    #[inline]
+    fn replay(
+        &mut self,
+        shard: &mut Services,
+        transaction: TransactionId,
+        tree: TreeId,
+        write: PendingWrite<'_>,
+    ) -> usize {
+        let timestamp = write.timestamp;
+        if timestamp > shard.progress.watermark
+            && self.found.last() != Some(&(transaction, timestamp))
+            && !planted!(chain_outcome_not_told)
+        {
+            self.found.push((transaction, timestamp));
+        }
+        let owner = self.owners.next().filter(|&owner| owner != Incarnation::default());
+        if owner.is_none() && is_left_to_its_node(shard, transaction, timestamp) {
+            mark!(replay_leaves_record_to_its_node);
+            return 1;
+        }
+        let owner = owner.filter(|_| !shard.log.strays.contains(&timestamp));
+        if timestamp <= shard.progress.saved_through
+            || tree == TreeId::EVENTS
+            || owner.is_some_and(|owner| self.is_in_custody(tree, write, owner))
+        {
+            return 1;
+        }
+        shard.metrics.replayed_writes += 1;
+        if timestamp <= self.cached_through && !shard.cache.is_replay_eager() {
+            shard.cache.leave_pending(tree, write);
+            return 1;
+        }
+        self.install(shard, tree, write.decode())
+    }
+
+    fn install(
+        &mut self,
+        shard: &mut Services,
+        tree: TreeId,
+        (key, timestamp, change): (Key, Timestamp, Change),
+    ) -> usize {
+        let id = TransactionId { node: shard.me, number: REPLAY_NUMBER };
+        let install = Action::Install { key, timestamp, change, may_linger: false };
+        shard.cache.submit(id, Ticket(1), tree, None, install);
+        self.installs_in_flight += 1;
+        if self.installs_in_flight >= MAX_LAZY_INSTALLS_IN_FLIGHT {
+            shard.cache.make_replay_eager();
+        }
+        WRITES_PER_INSTALL
     }
 
     fn finish(&mut self, shard: &mut Services) {
         let has_all =
             self.have_all_dealt || self.has_dealt && planted!(replay_ends_before_the_deal);
-        if has_all && self.begun.contains(&shard.me) && self.installs_in_flight == 0 {
+        if has_all && self.installs_in_flight == 0 {
             self.is_running = false;
             for (TransactionId { node, number }, timestamp) in std::mem::take(&mut self.found) {
                 shard.send(node, Message::Logged { transaction: number, timestamp });
@@ -260,9 +337,9 @@ impl Replay {
 
 /// For a write that may have been forwarded. Its node has had a copy since before the watermark passed it.
 /// One that is leaving may be gone before it has replayed anything, but any other goes only with the era.
-fn is_left_to_its_node(shard: &Services, write: &LoggedWrite) -> bool {
-    let member = shard.standing.view.member_with(write.transaction.node);
-    (write.timestamp <= shard.progress.watermark || planted!(unheard_record_left_to_its_node))
+fn is_left_to_its_node(shard: &Services, transaction: TransactionId, timestamp: Timestamp) -> bool {
+    let member = shard.standing.view.member_with(transaction.node);
+    (timestamp <= shard.progress.watermark || planted!(unheard_record_left_to_its_node))
         && member.is_some_and(|member| !member.is_leaving())
 }
 

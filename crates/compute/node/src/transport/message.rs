@@ -203,12 +203,14 @@ pub enum Barrier {
     Replayed,
     /// Its open transactions have their locks again.
     Relocked,
-    /// Before `Replayed`: it has read its share of the former members' logs, and dealt them out.
+    /// Before `Replayed`: it has read its share of the former members' logs, and dealt out their entries or pending writes.
     Dealt,
+    /// After `Dealt`: it has said which pending writes it keeps.
+    Announced,
 }
 
 impl Barrier {
-    pub const COUNT: usize = 5;
+    pub const COUNT: usize = 6;
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,7 +20,9 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId};
+use tidepool_base::{Change, Incarnation, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_btree::StoredChange;
+use tidepool_cache::PendingWrite;
 use tidepool_protocol::{RowKey, Write};
 
 use self::shelf::{Outline, Shelf, Size};
@@ -435,19 +437,45 @@ impl LoggedWrites {
         if copied == 0 { entry } else { kept.concat().into() }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.rest.is_empty()
+    }
+
     fn take<T: serde::de::DeserializeOwned>(&mut self) -> postcard::Result<T> {
         let (value, rest) = postcard::take_from_bytes(&self.rest)?;
         self.rest.advance(self.rest.len() - rest.len());
         Ok(value)
     }
 
-    fn take_write(&mut self) -> postcard::Result<LoggedWrite> {
+    /// Whose the next write is.
+    #[inline]
+    fn begin_write(&mut self) -> postcard::Result<(Timestamp, TransactionId)> {
         while self.record.2 == 0 {
             self.record = self.take()?;
         }
         self.record.2 -= 1;
+        Ok((self.record.0, self.record.1))
+    }
+
+    fn take_write(&mut self) -> postcard::Result<LoggedWrite> {
+        let (timestamp, transaction) = self.begin_write()?;
         let (row, change) = self.take()?;
-        Ok(LoggedWrite { timestamp: self.record.0, transaction: self.record.1, row, change })
+        Ok(LoggedWrite { timestamp, transaction, row, change })
+    }
+
+    /// Shows the next write where it lies, which allocates nothing.
+    #[inline]
+    pub(crate) fn skim<T>(
+        &mut self,
+        show: impl FnOnce(TransactionId, TreeId, PendingWrite<'_>) -> T,
+    ) -> postcard::Result<T> {
+        let (timestamp, transaction) = self.begin_write()?;
+        let ((tree, key), change) = postcard::take_from_bytes(&self.rest)?;
+        let (_, rest) = postcard::take_from_bytes::<StoredChange<'_>>(change)?;
+        let change = &change[..change.len() - rest.len()];
+        let shown = show(transaction, tree, PendingWrite { key, timestamp, change });
+        self.rest.advance(self.rest.len() - rest.len());
+        Ok(shown)
     }
 }
 
