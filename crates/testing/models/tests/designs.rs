@@ -73,8 +73,10 @@ fn lazy_replay_needs_each_safeguard() {
     use lazy_replay::Safeguard::*;
     for safeguard in [
         ByFences,
-        CachedFirst,
-        DropOutlines,
+        NewestFirst,
+        SameWatermark,
+        StayEager,
+        HeirAsks,
         OnArrival,
         TakingDirties,
         TrimBehindPending,

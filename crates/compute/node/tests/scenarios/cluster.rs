@@ -107,7 +107,8 @@ impl Cluster {
             self.nodes.remove(&number);
             self.view.former.push(number);
             self.held_commands.retain(|(from, it)| {
-                *from != number || !matches!(it, StorageCommand::WritePage { .. })
+                use StorageCommand::{ReadPage, WritePage};
+                *from != number || !matches!(it, WritePage { .. } | ReadPage { .. })
             });
         }
         for number in born.into_iter().map(Incarnation) {

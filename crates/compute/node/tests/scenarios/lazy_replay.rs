@@ -1,0 +1,167 @@
+//! A cluster opens before its lost pages are read, and yet no one sees one without its writes.
+
+use std::time::Duration;
+
+use tidepool_base::shortcuts::{Shortcut, Shortcuts, ThreadShortcuts};
+use tidepool_base::switches::{Marks, Planted};
+use tidepool_base::{Change, Edit, TreeId};
+use tidepool_node::Config;
+use tidepool_protocol::{Reply, RowKey, Write};
+
+use crate::cluster::{Cluster, TREE, commit, delete, put};
+
+fn lazily() -> ThreadShortcuts {
+    Shortcuts::current().with(Shortcut::LazyReplay, true).set_for_thread()
+}
+
+/// Rows 0 to 99 are stored, on about ten leaves. The last node is home to all, and saves nothing more during a test.
+fn start(nodes: u32, configure: fn(&mut Config)) -> Cluster {
+    let mut cluster = Cluster::start(nodes, |config| {
+        (config.cache.page_bytes, config.cache.checkpoint_lag) = (256, Duration::from_secs(3));
+        config.cache.placement = tidepool_node::Placement::Operations;
+        configure(config);
+    });
+    cluster.commit(1, (0..100).map(|number| put(number, 0)));
+    (0..8).for_each(|_| cluster.rest());
+    cluster
+}
+
+fn add_one(number: u32) -> Write {
+    let change = Change::Edit([Edit::Add { column: 0, amount: 1.into() }].into());
+    Write { change, ..put(number, 0) }
+}
+
+fn pending(cluster: &Cluster) -> u64 {
+    cluster.count(|it| it.cache.pending_writes)
+}
+
+fn sum(cluster: &mut Cluster, node: u32) -> i64 {
+    cluster.scan(node).into_iter().sum()
+}
+
+#[test]
+fn other_tables_are_served_while_the_lost_pages_cannot_be_read() {
+    let _lazily = lazily();
+    for dead in [&[3][..], &[1, 3], &[1, 2, 3]] {
+        let mut cluster = start(3, |_| {});
+        cluster.commit(1, (0..100).map(|number| put(number, 1)));
+        cluster.rest();
+        cluster.unreadable = Some(TREE);
+        cluster.replace(dead, [4]);
+        let row = RowKey { tree: TreeId(2), ..put(0, 0).row };
+        cluster.commit(4, [Write { row, ..put(0, 0) }]);
+        assert_eq!(pending(&cluster), 100);
+
+        cluster.unreadable = None;
+        (0..8).for_each(|_| cluster.rest());
+        assert_eq!((pending(&cluster), cluster.count(|it| it.untrimmed_log_bytes)), (0, 0));
+        assert_eq!(sum(&mut cluster, 4), 100);
+    }
+}
+
+#[test]
+fn increments_that_are_pending_through_several_deaths_count_once() {
+    let _lazily = lazily();
+    let sum_at_the_end = || {
+        let mut cluster = start(5, |_| {});
+        (1..=5).for_each(|node| cluster.commit(node, (0..100).step_by(10).map(add_one)));
+        cluster.rest();
+        cluster.unreadable = Some(TREE);
+        cluster.replace(&[5], []);
+        (0..8).for_each(|_| cluster.rest());
+        cluster.replace(&[4], []);
+        cluster.unreadable = None;
+        cluster.step_until(|it| pending(it) < 50);
+        cluster.replace(&[2], []);
+        cluster.rest();
+        cluster.replace(&[3], []);
+        sum(&mut cluster, 1)
+    };
+    assert_eq!(sum_at_the_end(), 50);
+    let _bug = Planted::new("log_trimmed_past_pending_write");
+    assert!(sum_at_the_end() < 50);
+}
+
+/// The stored heir is from before it absorbed the leaves on its right, so the write lies beyond its fences.
+#[test]
+fn an_heir_takes_the_pending_writes_of_a_retired_leaf() {
+    let _lazily = lazily();
+    let sum_at_the_end = || {
+        let mut cluster = start(2, |_| {});
+        cluster.commit(1, (35..65).map(delete));
+        cluster.step_until(|it| it.count(|it| it.cache.leaves_retired) > 0);
+        cluster.rest();
+        cluster.commit(1, [put(50, 2)]);
+        cluster.rest();
+        cluster.replace(&[2], []);
+        sum(&mut cluster, 1)
+    };
+    assert_eq!(sum_at_the_end(), 2);
+    let _bug = Planted::new("heir_skips_pending_writes");
+    assert_eq!(sum_at_the_end(), 0);
+}
+
+#[test]
+fn a_cached_page_gets_a_dead_writers_last_commit_before_anyone_opens() {
+    let _lazily = lazily();
+    let value_at_the_end = || {
+        let mut cluster = start(3, |_| {});
+        let writer = cluster.begin(2);
+        cluster.submit(writer, commit([put(7, 1)]));
+        assert_eq!(cluster.answer(writer), Ok(Reply::Committed));
+        cluster.replace(&[2], []);
+        cluster.read_latest(1, 7)
+    };
+    assert_eq!(value_at_the_end(), Some(1));
+    let _bug = Planted::new("newest_writes_left_pending");
+    assert_eq!(value_at_the_end(), Some(0));
+}
+
+/// Some leaves are loaded without asking, and the rest of their writes are still to come when the next node dies.
+#[test]
+fn a_replay_that_has_too_much_to_keep_stays_eager_through_a_death() {
+    let _lazily = lazily();
+    let least_sum = || {
+        let sum_after = |steps| {
+            let mut cluster = start(4, |config| config.cache.max_pending_bytes = 1000);
+            (1..=3).for_each(|node| cluster.commit(node, (0..100).map(add_one)));
+            cluster.rest();
+            cluster.start_replacing(&[4], []);
+            (0..steps).for_each(|_| cluster.step());
+            cluster.slow_link = Some((2, 3));
+            (0..20).for_each(|_| cluster.step());
+            cluster.slow_link = None;
+            cluster.replace(&[2], []);
+            sum(&mut cluster, 1)
+        };
+        (2..10).map(sum_after).min()
+    };
+    let marks = Marks::start();
+    assert_eq!(least_sum(), Some(300));
+    assert!(marks.count("pending_writes_fall_due") > 0);
+    let _bug = Planted::new("eager_replay_ends_with_its_era");
+    assert!(least_sum() < Some(300));
+}
+
+#[test]
+fn outlines_outlast_the_death_of_another_node() {
+    let _lazily = lazily();
+    let mut cluster = start(3, |config| {
+        (config.cache.page_bytes, config.cache.cache_bytes) = (4096, 16 << 10);
+    });
+    for first in (100..4000).step_by(50) {
+        cluster.commit(1, (first..first + 50).map(|half| put(2 * half, 0)));
+    }
+    let insert_all_over = |cluster: &mut Cluster, node, offset: u32| {
+        let reads = cluster.count(|it| it.cache.store_reads);
+        (offset..4000).step_by(100).for_each(|half| cluster.commit(node, [put(2 * half + 1, 1)]));
+        cluster.count(|it| it.cache.store_reads) - reads
+    };
+    (100..102).for_each(|offset| _ = insert_all_over(&mut cluster, 2, offset));
+    let reads = cluster.count(|it| it.cache.store_reads);
+    cluster.replace(&[2], []);
+    cluster.rest();
+    insert_all_over(&mut cluster, 1, 102);
+    assert!(cluster.count(|it| it.cache.store_reads) - reads < 8);
+    assert_eq!(sum(&mut cluster, 1), 3 * 39);
+}
