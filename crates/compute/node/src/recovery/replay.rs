@@ -203,8 +203,12 @@ impl Replay {
                 shard.cache.begin_asking_keepers();
             }
         }
+        if shard.cache.is_replay_eager() {
+            self.expect_no_more(shard);
+        }
     }
 
+    /// Once all have announced. An eager replay need not hear that.
     pub fn expect_no_more(&mut self, shard: &mut Services) {
         if !std::mem::replace(&mut self.have_all_dealt, true) {
             shard.cache.begin_asking_keepers();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidepool_base::shortcuts::{Shortcut, Shortcuts, ThreadShortcuts};
-use tidepool_base::switches::{Marks, Planted};
+use tidepool_base::switches::Planted;
 use tidepool_base::{Change, Edit, TreeId};
 use tidepool_node::Config;
 use tidepool_protocol::{Reply, RowKey, Write};
@@ -117,30 +117,41 @@ fn a_cached_page_gets_a_dead_writers_last_commit_before_anyone_opens() {
     assert_eq!(value_at_the_end(), Some(0));
 }
 
-/// Some leaves are loaded without asking, and the rest of their writes are still to come when the next node dies.
 #[test]
-fn a_replay_that_has_too_much_to_keep_stays_eager_through_a_death() {
+fn a_replay_that_has_too_much_to_keep_installs_it_all() {
     let _lazily = lazily();
-    let least_sum = || {
-        let sum_after = |steps| {
-            let mut cluster = start(4, |config| config.cache.max_pending_bytes = 1000);
-            (1..=3).for_each(|node| cluster.commit(node, (0..100).map(add_one)));
-            cluster.rest();
-            cluster.start_replacing(&[4], []);
-            (0..steps).for_each(|_| cluster.step());
-            cluster.slow_link = Some((2, 3));
-            (0..20).for_each(|_| cluster.step());
-            cluster.slow_link = None;
-            cluster.replace(&[2], []);
-            sum(&mut cluster, 1)
-        };
-        (2..10).map(sum_after).min()
+    let sum_at_the_end = || {
+        let mut cluster = start(4, |config| config.cache.max_pending_bytes = 1000);
+        (1..=3).for_each(|node| cluster.commit(node, (0..100).map(add_one)));
+        cluster.rest();
+        cluster.replace(&[4], []);
+        assert_eq!(pending(&cluster), 0);
+        sum(&mut cluster, 1)
     };
-    let marks = Marks::start();
-    assert_eq!(least_sum(), Some(300));
-    assert!(marks.count("pending_writes_fall_due") > 0);
+    assert_eq!(sum_at_the_end(), 300);
+    let _bug = Planted::new("eager_replay_forgets_pending");
+    assert!(sum_at_the_end() < 300);
+}
+
+/// Leaves are loaded without asking, and node 2's writes to them are still to come when it dies.
+#[test]
+fn a_replay_stays_eager_until_one_has_ended() {
+    let sum_at_the_end = || {
+        let _eagerly = Shortcuts::current().with(Shortcut::LazyReplay, false).set_for_thread();
+        let mut cluster = start(4, |_| {});
+        (1..=3).for_each(|node| cluster.commit(node, (0..100).map(add_one)));
+        cluster.rest();
+        cluster.start_replacing(&[4], []);
+        cluster.step_until(|it| it.node(3).metrics().replayed_writes > 0);
+        cluster.slow_link = Some((2, 3));
+        cluster.rest();
+        let _lazily = lazily();
+        cluster.replace(&[2], []);
+        sum(&mut cluster, 1)
+    };
+    assert_eq!(sum_at_the_end(), 300);
     let _bug = Planted::new("eager_replay_ends_with_its_era");
-    assert!(least_sum() < Some(300));
+    assert!(sum_at_the_end() < 300);
 }
 
 #[test]
