@@ -70,7 +70,8 @@ impl Pool {
                 owned.contents.stored.takes_deltas = false;
             }
             self.note_change(site, index, None);
-            let has_taken = self.take_pending(site, index, estate.pending.as_deref().unwrap_or(&[]));
+            let has_taken =
+                self.take_pending(site, index, estate.pending.as_deref().unwrap_or(&[]));
             mark!(heir_takes_pending_writes, has_taken);
         }
         let has_rows = estate.page.bequest().is_some();

@@ -49,7 +49,8 @@ impl Pool {
         if pending.is_some_and(|it| self.take_pending(site, index, it)) {
             // It may well be an index's, and the next blind write should not have to read it again.
             self.owned[index].remnant = self.owned[index].remnant.max(Remnant::Outline);
-        } else if pending.is_some() || self.owned[index].memory_bytes() > site.config.max_page_bytes {
+        } else if pending.is_some() || self.owned[index].memory_bytes() > site.config.max_page_bytes
+        {
             self.prune(site, index);
         }
         self.note_if_deserted(site, index);
@@ -108,7 +109,7 @@ impl Loads {
             (Some(index), StoredPage::Dropped) => {
                 let waiting = pool.discard_hollow(site, index);
                 pool.awaited.insert(id, waiting);
-                        }
+            }
             (Some(index), _) => return pool.fill(site, index, found),
             (None, _) if self.repeat_if_in_doubt(site, pool, id, &found) => return Vec::new(),
             (None, _) => {}
@@ -126,7 +127,8 @@ impl Loads {
         let ends_in_cut = matches!(&found, StoredPage::Present { bytes, deltas: 0, .. } if Page::is_cut_image(bytes));
         let may_lack_writes = site.pending.may_have(id.tree);
         let horizon = pool.checkpoints.horizon.as_ref();
-        let horizon = horizon.filter(|_| !may_lack_writes || planted!(pruned_before_pending_writes));
+        let horizon =
+            horizon.filter(|_| !may_lack_writes || planted!(pruned_before_pending_writes));
         let contents = match found {
             StoredPage::Present { version, bytes, deltas } => {
                 // The stores have checked the bytes, so this is a bug or a newer release's page.

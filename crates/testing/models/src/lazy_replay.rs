@@ -214,7 +214,8 @@ impl Model for LazyReplay {
             // Clients and the drain in the background load pages alike.
             Action::Ask(page, node) => {
                 let is_uncached = matches!(before.pages[page], Page::Absent | Page::Outline(..));
-                (is_uncached && (page == 0 || before.is_split && !before.is_retired)).then_some(())?;
+                (is_uncached && (page == 0 || before.is_split && !before.is_retired))
+                    .then_some(())?;
                 state.pages[page] = Page::Loading(node, true);
             }
             Action::Arrive(page) => {
@@ -227,7 +228,8 @@ impl Model for LazyReplay {
             }
             Action::Log(key, writer) => {
                 let number = before.committed.into_iter().max()? + 1;
-                cached(before.page_of(key)).filter(|_| !before.is_locked(key) && !before.is_closed())?;
+                cached(before.page_of(key))
+                    .filter(|_| !before.is_locked(key) && !before.is_closed())?;
                 state.committed[key] = Some(number).filter(|&it| it <= self.commits)?;
                 state.logs[key] = Some(Logged {
                     writer,
@@ -290,7 +292,8 @@ impl Model for LazyReplay {
             Action::Drain(key) => {
                 let page = before.pages[before.page_of(key)];
                 let is_known = matches!(page, Page::Cached { .. } | Page::Outline(..));
-                state.logs[key].as_mut().filter(|_| is_known && !before.is_closed())?.pending = None;
+                state.logs[key].as_mut().filter(|_| is_known && !before.is_closed())?.pending =
+                    None;
             }
             Action::Retire => {
                 cached(1).filter(|it| !it.2 && before.logs[1].is_none())?;
@@ -314,7 +317,9 @@ impl Model for LazyReplay {
             Property::always("no old row can be served", |_, state: &State| {
                 (0..KEYS).all(|key| match state.pages[state.page_of(key)] {
                     Page::Cached { rows, .. } | Page::Outline(_, rows) => {
-                        rows[key] == state.committed[key] || state.is_locked(key) || state.is_closed()
+                        rows[key] == state.committed[key]
+                            || state.is_locked(key)
+                            || state.is_closed()
                     }
                     Page::Absent | Page::Loading(..) => true,
                 })

@@ -57,7 +57,9 @@ impl Kept {
         if !std::mem::replace(&mut self.is_sorted, true) {
             let key = |slot: &Slot| write_at(&self.bytes, slot).key;
             self.slots.sort_unstable_by(|one, other| match one.prefix.cmp(&other.prefix) {
-                Ordering::Equal if usize::from(one.key_bytes.min(other.key_bytes)) > PREFIX_BYTES => {
+                Ordering::Equal
+                    if usize::from(one.key_bytes.min(other.key_bytes)) > PREFIX_BYTES =>
+                {
                     key(one).cmp(key(other))
                 }
                 order => order.then(one.key_bytes.cmp(&other.key_bytes)),
@@ -78,7 +80,10 @@ impl Kept {
         let place = |key: &[u8]| {
             let prefix = prefix_of(key);
             self.slots.partition_point(|slot| {
-                slot.prefix.cmp(&prefix).then_with(|| write_at(&self.bytes, slot).key.cmp(key)).is_lt()
+                slot.prefix
+                    .cmp(&prefix)
+                    .then_with(|| write_at(&self.bytes, slot).key.cmp(key))
+                    .is_lt()
             })
         };
         let start = place(&range.start);
@@ -152,7 +157,8 @@ mod tests {
             let parts = kept.within(range);
             Vec::from_iter(parts.iter().flat_map(|it| it.iter()).map(|it| it.key.to_vec()))
         };
-        let range = |start: &[u8], end: &[u8]| KeyRange { start: start.into(), end: Some(end.into()) };
+        let range =
+            |start: &[u8], end: &[u8]| KeyRange { start: start.into(), end: Some(end.into()) };
         for range in keys.iter().flat_map(|start| keys.iter().map(|end| range(start, end))) {
             let expected = keys.iter().filter(|key| range.contains(key));
             assert!(found(&mut kept, &range).iter().eq(expected), "{range:?}");

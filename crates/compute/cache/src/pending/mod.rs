@@ -39,10 +39,22 @@ pub enum PendingMessage {
     Spans(Vec<(TreeId, KeyRange)>),
     /// From a keeper to all: it has no more of this tree, and need not answer for it.
     Drained(TreeId),
-    Ask { number: u64, tree: TreeId, range: KeyRange },
-    Answer { number: u64, writes: PendingWrites, is_last: bool },
+    Ask {
+        number: u64,
+        tree: TreeId,
+        range: KeyRange,
+    },
+    Answer {
+        number: u64,
+        writes: PendingWrites,
+        is_last: bool,
+    },
     /// The leaf with these fences has the writes, and holds their marks. It may answer a walk.
-    Taken { tree: TreeId, range: KeyRange, walk: Option<usize> },
+    Taken {
+        tree: TreeId,
+        range: KeyRange,
+        walk: Option<usize>,
+    },
     /// Nothing is left pending in this recovery. Each shard passes this on before it loads a page without asking.
     Eager,
 }
@@ -370,7 +382,9 @@ impl PageCache {
 
     pub(crate) fn drain_pending_writes(&mut self) {
         if self.can_drain() {
-            for (tree, step) in Vec::from_iter(std::iter::from_fn(|| self.site.pending.keeper.walk())) {
+            for (tree, step) in
+                Vec::from_iter(std::iter::from_fn(|| self.site.pending.keeper.walk()))
+            {
                 let errand = self.site.errand(PageId { tree, number: ROOT }, step);
                 self.intake.claims.push_back(errand);
             }

@@ -148,7 +148,8 @@ impl Replay {
     fn find_cached_through(&self) -> Timestamp {
         let has_pages = self.custodies.values().any(|it| it.has_pages);
         let watermarks = self.custodies.values().map(|it| it.watermark);
-        let latest = watermarks.max().filter(|_| has_pages && !planted!(newest_writes_left_pending));
+        let latest =
+            watermarks.max().filter(|_| has_pages && !planted!(newest_writes_left_pending));
         latest.unwrap_or(Timestamp::MAX)
     }
 
@@ -173,7 +174,8 @@ impl Replay {
         let view = &shard.standing.view;
         let players = Vec::from_iter(view.staying_shards());
         // With as many logs as shards, all have their hands full.
-        let is_worthwhile = self.is_running && view.former.len() < players.len() && shard.cache.is_replay_eager();
+        let is_worthwhile =
+            self.is_running && view.former.len() < players.len() && shard.cache.is_replay_eager();
         let (dealt, kept): (Vec<_>, _) =
             entries.into_iter().partition(|it| is_worthwhile && it.len() <= MOST_DEALT_ENTRY_BYTES);
         self.take_on(kept);
@@ -254,7 +256,8 @@ impl Replay {
                     .unwrap_or_else(|why| panic!("a log record is malformed: {why}"));
                 self.entry = entry;
             } else if let Some(entry) = self.entries.pop_front() {
-                (self.entry, self.owners) = (LoggedWrites::of(entry.bytes), entry.owners.into_iter());
+                (self.entry, self.owners) =
+                    (LoggedWrites::of(entry.bytes), entry.owners.into_iter());
             } else {
                 break;
             }
