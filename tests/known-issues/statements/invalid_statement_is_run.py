@@ -18,16 +18,16 @@ def refused(condition):
         same(condition, client.query(f"delete from root where {condition}")[-1].state, "55000")
 
 
-def subquery_with_an_aggregate():
-    refused("id in (select max(id) from other)")
+def subquery_with_a_union():
+    refused("id in (select id from other union select 1)")
 
 
-def value_of_another_type():
-    refused("id = 1.0")
+def key_under_a_cast():
+    refused("id::bigint = 1")
 
 
 def control():
     refused("id in (select id from other)")
 
 
-main(subquery_with_an_aggregate, value_of_another_type, control)
+main(subquery_with_a_union, key_under_a_cast, control)

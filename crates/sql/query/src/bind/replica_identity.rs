@@ -33,8 +33,8 @@ impl Binder<'_> {
             }
             Action::Insert { .. } => {}
             Action::Update(_) | Action::Delete | Action::Merge(_) => {
-                let trees = self.ctes.iter().map(|it| &it.node).chain([write]);
-                let unfit = UnfitPartitions::new(of, refusals, &self.subqueries, trees);
+                let unfit =
+                    UnfitPartitions::new(of, refusals, (&self.subqueries, &self.ctes), write);
                 self.unfit_partitions.push(unfit);
             }
         }

@@ -3,13 +3,13 @@
 //! PostgreSQL asks each partition that it has not ruled out while planning, even if no row there matches. That depends on
 //! the parameters, so each run decides anew. One that it may have ruled out is asked here only once a row of it is written.
 
-use tidepool_catalog::{ObjectId, Strategy};
-use tidepool_types::{Comparison, Result, SqlError, Type, Value};
+use tidepool_catalog::{Language, ObjectId, Strategy};
+use tidepool_types::{Comparison, Result, SqlError, Type, Value, Volatility};
 
 use super::partitions::test_in;
 use super::{implies, listed_values, simplify};
-use crate::expr::{Expr, Operation, Slot, Slots};
-use crate::node::{Kind, Node, Subquery, SubqueryForm, TableSlots};
+use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
+use crate::node::{Cte, Kind, Node, Subquery, SubqueryForm, TableSlots};
 use crate::parse::with_room;
 use crate::partitions::{Partitions, Relation};
 
@@ -31,23 +31,39 @@ impl UnfitPartitions {
     pub fn new<'n>(
         of: &TableSlots,
         refusals: Vec<(ObjectId, SqlError)>,
-        subqueries: &'n [Subquery],
-        trees: impl Iterator<Item = &'n Node>,
+        (subqueries, ctes): (&'n [Subquery], &'n [Cte]),
+        write: &'n Node,
     ) -> UnfitPartitions {
         let (mut conditions, mut computed) = (Vec::new(), Vec::new());
         let mut free = Slots::from_iter(of.all());
         let mut required = Slots::new();
         // PostgreSQL may turn `IN (VALUES ...)` into a list, by which it prunes.
+        let trees = ctes.iter().map(|it| &it.node).chain([write]);
         let all = subqueries.iter().map(|it| (&it.node, false)).chain(trees.map(|it| (it, true)));
         for (tree, joins_values) in all {
             tree.for_each(&mut |node| match &node.kind {
                 Kind::Filter(own) => conditions.extend_from_slice(own),
                 Kind::Join(join) => conditions.extend_from_slice(&join.conditions),
                 Kind::Project(columns) => {
-                    computed.extend(columns.iter().rev().map(|it| (&it.0, &it.1)))
+                    computed.extend(columns.iter().rev().cloned())
+                }
+                // PostgreSQL may have put the query in its reader's place.
+                Kind::ReadCte { id, outputs, .. } => {
+                    let sources = ctes[*id].outputs.iter().copied().map(Expr::Slot);
+                    computed.extend(outputs.iter().copied().zip(sources))
+                }
+                Kind::Aggregate(aggregate) if !aggregate.shares_input_slots => {
+                    // A condition on a key may be moved below.
+                    computed.extend(aggregate.keys.iter().cloned());
+                    free.extend(aggregate.calls.iter().map(|it| it.output));
+                }
+                Kind::Window(window) => free.extend(window.calls.iter().map(|it| it.output)),
+                Kind::Functions { calls, ordinality } => {
+                    let sets = calls.iter().filter(|it| it.returns_set && !may_unfold(&it.call));
+                    free.extend(sets.flat_map(|it| &it.outputs).chain(ordinality));
                 }
                 Kind::Values { rows, outputs } => match &rows[..] {
-                    [only] => computed.extend(outputs.iter().zip(only)),
+                    [only] => computed.extend(outputs.iter().copied().zip(only.iter().cloned())),
                     _ if joins_values => free.extend(outputs),
                     _ => {}
                 },
@@ -67,12 +83,17 @@ impl UnfitPartitions {
         if is_small(&conditions) {
             conditions = conditions.into_iter().map(|it| as_joined(it, subqueries)).collect();
         }
-        // A view gives the table's columns new slots. Each node has come before its inputs.
-        for (slot, value) in computed.into_iter().filter(|it| it.1.size() <= MAX_SIZE) {
-            if is_small(&conditions) {
-                replace_in(&mut conditions, |it| {
-                    (it.as_slot() == Some(*slot)).then(|| value.clone())
-                });
+        // A view gives the table's columns new slots.
+        computed.retain(|it| it.1.size() <= MAX_SIZE);
+        while is_small(&conditions)
+            && let read = Slots::from_iter(conditions.iter().flat_map(Expr::slots))
+            && let Some(at) = computed.iter().position(|it| read.contains(&it.0))
+        {
+            let (slot, value) = computed.remove(at);
+            replace_in(&mut conditions, |it| (it.as_slot() == Some(slot)).then(|| value.clone()));
+            // Each arm of a UNION fills it in its own way.
+            if computed.iter().any(|it| it.0 == slot) {
+                conditions.push(Expr::Constant(false.into()));
             }
         }
         // PostgreSQL knows the answer to such a test.
@@ -128,8 +149,8 @@ impl UnfitPartitions {
                 .iter()
                 .filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)))
         };
-        // PostgreSQL calls an IMMUTABLE function while it plans.
-        if conditions.iter().any(Expr::calls_functions) || own().any(|it| !it.reads(|_| true)) {
+        let may_be_folded = |it: &Expr| !it.reads(|_| true) && !it.is_volatile();
+        if conditions.iter().any(may_unfold) || own().any(may_be_folded) {
             return None;
         }
         let (mut tests, mut unsure) = (Vec::new(), Vec::new());
@@ -178,6 +199,14 @@ impl UnfitPartitions {
         };
         self.refusals.iter().find(|it| left.contains(&it.0) && is_reached(&it.0)).map(|it| &it.1)
     }
+}
+
+/// Whether PostgreSQL's planner may put a value or a body in the place of a call in it.
+fn may_unfold(expr: &Expr) -> bool {
+    expr.any(&mut |part| {
+        matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(it)), _)
+            if it.volatility == Volatility::Immutable || it.language == Language::Sql)
+    })
 }
 
 /// With each IN and EXISTS that must hold as the conditions of its join. The subquery's own are gathered apart.
@@ -294,6 +323,8 @@ fn is_opaque(condition: &Expr, part: &Expr, of: &TableSlots, strategy: Strategy)
     of.table.column(column).data_type != Type::Bool
         && match condition {
             Expr::Apply(Compare(_), sides) if sides.iter().all(|it| it.reads(|_| true)) => true,
+            Expr::Apply(Compare(_), _) if condition.is_volatile() => true,
+            Expr::Apply(Deferred(self::Deferred::Function(_)), _) => true,
             Expr::Apply(Compare(test), sides)
                 if strategy == Strategy::Hash && sides.iter().any(is_key) =>
             {
@@ -320,7 +351,11 @@ fn is_opaque(condition: &Expr, part: &Expr, of: &TableSlots, strategy: Strategy)
 /// Also under what our binder may have put around a column that PostgreSQL compares as it is.
 fn is_or_wraps(expr: &Expr, column: Slot) -> bool {
     let is_wrapper = match expr {
-        Expr::Apply(Operation::Cast(cast), _) => cast.from.is_string() == cast.to.is_string(),
+        // It has no operator between an integer and another kind of number.
+        Expr::Apply(Operation::Cast(cast), _) => {
+            cast.from.is_string() == cast.to.is_string()
+                && cast.from.is_integer() == cast.to.is_integer()
+        }
         Expr::Apply(Operation::Function(function), _) => function.name.starts_with("tidepool_"),
         other => matches!(other, Expr::Apply(Operation::Row(_), _)),
     };
