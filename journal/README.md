@@ -150,6 +150,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The planner takes every table to be large](planning-without-statistics.md)
 - [Joins through an index that is not unique](range-joins.md)
 - [Statistics are samples that each thread takes for itself](sampled-statistics.md)
+- [Cliffs on a payment's path](cliffs-on-a-payments-path.md)
 - [A statement keeps a plan for each set of answers about its values](plans-for-values.md)
 - [Outer joins, EXISTS and IN are ordered with all other joins](one-join-graph.md)
 - [Conditions and limits go down to the scans](limits-and-conditions-pushed-down.md)

@@ -41,3 +41,22 @@ was 23% of all the nodes' CPU. And each retirement revoked a vacancy on every no
 | Retire a queue's leaves seldom, in large batches | Not built. The takers that meet a batch pay for all of it, and they set the p99. |
 | Check the holes beside the real request | Not built. A hole's answer may be a row, and then the other must be given back. |
 | **Revoke by key range, and let the heir assume that anyone has a vacancy** | Built. It costs a leaf that has absorbed another one round of revocations before its next write. |
+
+## A queue with further conditions
+
+**Problem.** With `AND due <= now()`, 24 workers claimed 135 to 230 jobs a second, and PostgreSQL's 2,100 to 3,500. They all probed the same rows, and then raced for the first free one.
+
+| Option | Verdict |
+|---|---|
+| Send the conditions to the owner | One trip, but an index's owner has no rows, so `tries < 5` would need a second mechanism. |
+| Lock, and give back what fails | As above: the worker that wants the row would skip it. |
+| Offers that hide a row only from takers with the same condition | `now()` differs for each taker, so none has the same. |
+| Lock the first free key within a run of rows that have passed | It could take a row that has been inserted into the run since. |
+| **Look at the first free rows, try the conditions, and have the owner choose among the keys that passed** | Built, as `sifted_queues` (`query/src/execute/sieve.rs`). |
+
+The look is the owner's own operation without the lock, so it has the vacancies too. It costs one trip more than a plain queue, and two more if a condition needs the rows behind an index.
+After three looks that find nothing, a scan finds the next rows that pass, and a table's owners filter it.
+
+On a busy machine with assertions on, the 24 workers claim 4,163 jobs a second, and 5,336 without the condition.
+
+**Left.** A queue that needs a sort, a join, a correlated subquery, a function of the user's or a backward scan still races.

@@ -58,6 +58,18 @@ shortcuts! {
     SpareDraws = spare_draws, ON, Live;
     /// SKIP LOCKED takes the first free rows at their owner.
     QueueHeads = queue_heads, ON, Live;
+    /// A taker with further conditions looks at the first free rows, and has the owner choose among those that meet them.
+    /// It is off until someone other than its author has tried to break it. See `journal/taking-from-a-queue.md`.
+    SiftedQueues = sifted_queues, OFF, Live;
+    /// Under SERIALIZABLE a foreign key's parent does not count as read, so a change of its other columns fails no one.
+    /// It is off until someone other than its author has tried to break it. See `journal/cliffs-on-a-payments-path.md`.
+    UnreadParents = unread_parents, OFF, Live;
+    /// An INSERT that first looks for its own unique key assumes that it finds none, so that a batch of those takes one round trip.
+    /// It is off until someone other than its author has tried to break it. See `journal/cliffs-on-a-payments-path.md`.
+    GuardedInserts = guarded_inserts, OFF, Live;
+    /// Triggers that only read share a snapshot, and the keys of many are read in one round trip.
+    /// It is off until someone other than its author has tried to break it. See `journal/cliffs-on-a-payments-path.md`.
+    Foresight = foresight, OFF, Live;
     /// A shard skips the empty leaves that it has crossed at the head of a queue.
     Vacancies = vacancies, ON, Live;
     /// A hot row goes to its next increment as soon as its holder's commit begins.

@@ -10,7 +10,7 @@ use tidepool_base::{
 };
 use tidepool_btree::{Leaf, Page};
 use tidepool_protocol::intent::WriterId;
-use tidepool_protocol::{LockMode, Premise, RowKey};
+use tidepool_protocol::{LockMode, Pick, Premise, RowKey};
 
 use crate::escrow::Terms;
 use crate::hoards::Hoards;
@@ -616,10 +616,11 @@ impl LockTable {
 
     /// The keys that an [`Action::LockFirst`] would look at before the last row that it takes.
     fn passed_by(&mut self, operation: &Operation, page: &Page) -> KeyRange {
-        let Action::LockFirst { range, mode, count, .. } = &operation.action else {
+        let Action::LockFirst { range, mode, count, pick, .. } = &operation.action else {
             unreachable!()
         };
-        let last = self.free_rows(range, *mode, page).nth(*count as usize - 1);
+        let free = self.free_rows(range, *mode, page);
+        let last = free.filter(|(key, _)| pick.admits(key)).nth(*count as usize - 1);
         let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
         KeyRange { start: range.start.clone(), end }
     }
@@ -687,14 +688,15 @@ impl LockTable {
         caller: Caller,
         range: &KeyRange,
         mode: LockMode,
-        count: u32,
+        (count, pick): (u32, &Pick),
         page: &Page,
     ) -> RowBatch {
         let mut rows = RowBatch::default();
-        for (key, row) in self.free_rows(range, mode, page).take(count as usize) {
+        let free = self.free_rows(range, mode, page);
+        for (key, row) in free.filter(|(key, _)| pick.admits(key)).take(count as usize) {
             rows.push(key, &row);
         }
-        for (key, _) in rows.iter() {
+        for (key, _) in rows.iter().filter(|_| *pick != Pick::Look) {
             let row = self.locks.rows.get_or_insert_with(&key.into(), RowLocks::default);
             self.hoards.note_request(caller.transaction, &key.into());
             row.has_had_deleter |= mode == LockMode::Delete;

@@ -10,7 +10,7 @@ use tidepool_base::{
 use tidepool_btree::{Link, Page, Position};
 use tidepool_protocol::intent::{Uncommitted, WriterId};
 use tidepool_protocol::prepared::Hold;
-use tidepool_protocol::{LockMode, LockedRow, Premise};
+use tidepool_protocol::{LockMode, LockedRow, Pick, Premise};
 
 use crate::contents::Contents;
 use crate::intents::WriterState;
@@ -96,6 +96,7 @@ pub enum Action {
         range: KeyRange,
         mode: LockMode,
         count: u32,
+        pick: Pick,
         /// See [`Want::outwaits_ended`].
         outwaits_ended: bool,
     },

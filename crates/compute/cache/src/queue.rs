@@ -32,10 +32,10 @@ impl Pool {
         let Contents { page, locks, .. } = &mut self.owned[index].contents;
 
         let caller = operation.caller();
-        let Action::LockFirst { range, mode, count, .. } = &mut operation.action else {
+        let Action::LockFirst { range, mode, count, pick, .. } = &mut operation.action else {
             unreachable!()
         };
-        let rows = locks.lock_first(caller, range, *mode, *count, page);
+        let rows = locks.lock_first(caller, range, *mode, (*count, pick), page);
         let next = match rows.iter().last() {
             Some((last, _)) if rows.len() == *count as usize => Some(Key::from(last).successor()),
             _ => page.range.end.clone(),

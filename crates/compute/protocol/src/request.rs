@@ -11,6 +11,25 @@ use crate::Premise;
 use crate::intent::{Step, Uncommitted, WriterId};
 use crate::prepared::{Holdings, TwoPhase};
 
+/// What a [`Request::LockFirst`] does with the free rows that it finds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pick {
+    Any,
+    /// It passes over all keys but these, which are in order.
+    Among(Vec<Key>),
+    /// It returns them, and locks none.
+    Look,
+}
+
+impl Pick {
+    pub fn admits(&self, key: &[u8]) -> bool {
+        match self {
+            Pick::Among(keys) => keys.binary_search_by(|it| it[..].cmp(key)).is_ok(),
+            Pick::Any | Pick::Look => true,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
     pub tree: TreeId,
@@ -110,6 +129,7 @@ pub enum Request {
         range: KeyRange,
         mode: LockMode,
         count: u32,
+        pick: Pick,
     },
     /// Gives up all locks and reservations on these keys.
     Unlock(Vec<RowKey>),

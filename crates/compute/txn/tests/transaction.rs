@@ -269,7 +269,14 @@ fn a_taker_locks_a_row_again_before_it_ends_unless_the_row_goes_with_it() {
     let requests_to_end = |deletes: bool, commits: bool| {
         let engine = bank();
         let taker = begin(&engine);
-        now(taker.view().lock_first(TREE, KeyRange::default(), LockMode::Delete, 1)).unwrap();
+        now(taker.view().lock_first(
+            TREE,
+            KeyRange::default(),
+            LockMode::Delete,
+            1,
+            tidepool_txn::Pick::Any,
+        ))
+        .unwrap();
         if deletes {
             taker.delete(&key(1)).unwrap();
         }

@@ -48,6 +48,12 @@ pub struct Firing {
     pub new: Value,
 }
 
+impl Claim {
+    pub fn remaining(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// What is next to be done of a [`Claim`].
 pub enum DueWork {
     Checks(Vec<Obligation>),
@@ -313,6 +319,19 @@ impl CatalogSession {
         };
         (deferrals.claim(is_in_turn) || deferrals.claim(is_due))
             .then_some(Claim(start..deferrals.claimed.len()))
+    }
+
+    /// OLD and NEW of up to so many of the next such firings in a claim.
+    pub fn rows_due(&self, claim: &Claim, kind: (ObjectId, Event), most: usize) -> Vec<[Value; 2]> {
+        let deferrals = self.deferrals.borrow();
+        let next = deferrals.claimed[claim.0.clone()].iter().take(8 * most);
+        let rows = next.filter_map(|&position| match &deferrals.queue[position].0 {
+            Work::Firing(it) if (it.trigger, it.event) == kind => {
+                Some([it.old.clone(), it.new.clone()])
+            }
+            _ => None,
+        });
+        rows.take(most).collect()
     }
 
     pub fn take_due(&self, Claim(left): &mut Claim) -> Option<DueWork> {

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use tidepool_types::{Context, Result, SqlError, Value, Volatility};
 
 use crate::expr::{Arithmetic, Deferred, Expr, Operation};
+use crate::lists::{Lists, SHORT_LIST, is_membership};
 
 /// What an expression can read.
 #[derive(Clone, Copy)]
@@ -21,6 +22,7 @@ pub struct Inputs<'a> {
     context: &'a Context,
     operand: &'a Value,
     answers: Option<&'a RefCell<Answers>>,
+    lists: Option<&'a RefCell<Lists>>,
 }
 
 /// What one evaluation has learned so far, by the address of each operation.
@@ -84,12 +86,18 @@ impl Answers {
 impl<'a> Inputs<'a> {
     #[inline]
     pub fn new(slots: &'a [Value], parameters: &'a [Value], context: &'a Context) -> Inputs<'a> {
-        Inputs { slots, parameters, context, operand: &Value::Null, answers: None }
+        Inputs { slots, parameters, context, operand: &Value::Null, answers: None, lists: None }
     }
 
     #[inline]
     pub fn with_answers(self, answers: &'a RefCell<Answers>) -> Inputs<'a> {
         Inputs { answers: Some(answers), ..self }
+    }
+
+    /// Only for expressions that last as long as what `lists` holds, and with the same parameters.
+    #[inline]
+    pub fn with_lists(self, lists: &'a RefCell<Lists>) -> Inputs<'a> {
+        Inputs { lists: Some(lists), ..self }
     }
 
     /// For an expression that is known not to wait.
@@ -266,9 +274,22 @@ impl<'a> Inputs<'a> {
                 let mut values = arguments.iter().map(|argument| self.evaluate(argument));
                 return values.find(|it| !matches!(it, Ok(Value::Null))).unwrap_or(Ok(Value::Null));
             }
-            (Operation::Quantified { test, all }, [value, array]) => {
-                let (value, array) = (self.borrow(value)?, self.borrow(array)?);
+            (Operation::Quantified { test, all }, [value, list]) => {
+                let value = self.borrow(value)?;
+                let lists = self.lists.filter(|_| is_membership(test, *all));
+                let array = match lists.and_then(|it| it.borrow().fixed(list)) {
+                    Some(known) => Cow::Owned(Value::Array(known)),
+                    None => self.borrow(list)?,
+                };
                 let Value::Array(array) = &*array else { return Ok(Value::Null) };
+                if let Some(lists) = lists.filter(|_| array.elements.len() > SHORT_LIST)
+                    && let Some(sorted) = lists.borrow_mut().search(list, array)
+                {
+                    return Ok(match is_in_sorted(&value, &sorted.elements) {
+                        Value::Bool(is_found) => Value::Bool(is_found != *all),
+                        unknown => unknown,
+                    });
+                }
                 let truths = array.elements.iter().map(|element| {
                     self.context.admit_call(&[])?;
                     let truth = self.test(test, &value, element)?;

@@ -22,6 +22,7 @@ mod expr;
 mod expression;
 mod host;
 mod later_keyword;
+mod lists;
 mod moments;
 mod node;
 mod parse;

@@ -388,8 +388,8 @@ fn sources_of(program: &Program) -> Vec<Source> {
         Kind::Scan(scan) if scan.is_by_key() => scans += 1,
         kind => is_lookup &= matches!(kind, Kind::Project(_) | Kind::Sort { .. }),
     });
-    let reads_rows =
-        program.takes_snapshot_first || program.reads_without_locking && !(is_lookup && scans == 1);
+    let may_not_read = is_lookup && scans == 1 || program.guarded.is_some();
+    let reads_rows = program.takes_snapshot_first || program.reads_without_locking && !may_not_read;
     let clock = program.reads_clock().then_some(Source::Clock);
     reads_rows.then_some(Source::Rows).into_iter().chain(clock).collect()
 }

@@ -3,7 +3,7 @@
 
 use tidepool_base::{KeyRange, TreeId};
 use tidepool_cache::{Action, Location, Outcome, Ticket};
-use tidepool_protocol::{LockMode, Premise, Reply, Request, RowKey};
+use tidepool_protocol::{LockMode, Pick, Premise, Reply, Request, RowKey};
 
 use crate::services::Services;
 use crate::transactions::read::error_of;
@@ -22,12 +22,13 @@ pub struct Taking {
     range: KeyRange,
     mode: LockMode,
     count: u32,
+    pick: Pick,
 }
 
 impl Taking {
     pub fn into_request(self) -> Request {
-        let Taking { tree, range, mode, count, .. } = self;
-        Request::LockFirst { tree, range, mode, count }
+        let Taking { tree, range, mode, count, pick, .. } = self;
+        Request::LockFirst { tree, range, mode, count, pick }
     }
 }
 
@@ -39,6 +40,7 @@ impl Transaction {
         range: KeyRange,
         mode: LockMode,
         count: u32,
+        pick: Pick,
     ) {
         let ticket = self.tickets.take(1);
         let has_learnt = match self.queue {
@@ -46,8 +48,9 @@ impl Transaction {
             _ => self.extent() > 0 || !self.held.is_empty(),
         };
         self.queue = Some(Queue { tree, has_learnt });
-        self.work = Work::Taking(Taking { ticket, tree, range: range.clone(), mode, count });
-        let action = Action::LockFirst { range, mode, count, outwaits_ended: has_learnt };
+        let taking = Taking { ticket, tree, range: range.clone(), mode, count, pick: pick.clone() };
+        self.work = Work::Taking(taking);
+        let action = Action::LockFirst { range, mode, count, pick, outwaits_ended: has_learnt };
         shard.cache.submit(self.id, ticket, tree, None, action);
     }
 
@@ -59,17 +62,18 @@ impl Transaction {
         location: Location,
         outcome: Outcome,
     ) {
-        let Work::Taking(Taking { ticket: asked, tree, mode, .. }) = self.work else {
+        let Work::Taking(Taking { ticket: asked, tree, mode, ref pick, .. }) = self.work else {
             unreachable!()
         };
         if ticket != asked {
             return;
         }
+        let has_locked = *pick != Pick::Look;
         self.work = Work::Idle;
         let Outcome::Rows { rows, rest } = outcome else {
             return self.reply(shard, Err(error_of(&outcome)));
         };
-        for (key, _) in rows.iter() {
+        for (key, _) in rows.iter().filter(|_| has_locked) {
             self.held.add(RowKey { tree, key: key.into() }, mode, Premise::Any, location);
         }
         match self.failure {

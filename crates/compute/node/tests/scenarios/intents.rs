@@ -85,7 +85,16 @@ fn add(number: u32, amount: i64) -> Write {
 
 fn head(cluster: &mut Cluster) -> Vec<i64> {
     let (taker, range, mode) = (cluster.begin(1), KeyRange::default(), LockMode::ForUpdate);
-    let answer = cluster.ask(taker, Request::LockFirst { tree: TREE, range, mode, count: 1 });
+    let answer = cluster.ask(
+        taker,
+        Request::LockFirst {
+            tree: TREE,
+            range,
+            mode,
+            count: 1,
+            pick: tidepool_protocol::Pick::Any,
+        },
+    );
     cluster.ask(taker, Request::LetGo).unwrap();
     let Ok(Reply::Scanned { rows, .. }) = answer else { panic!("{answer:?} to a taker") };
     rows.iter().map(|(_, row)| value_of(row)).collect()

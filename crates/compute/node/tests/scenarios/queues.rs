@@ -23,7 +23,16 @@ fn take(cluster: &mut Cluster) -> (TransactionId, i64) {
 
 fn take_on(cluster: &mut Cluster, node: u32) -> (TransactionId, i64) {
     let (worker, range, mode) = (cluster.begin(node), KeyRange::default(), LockMode::Delete);
-    let answer = cluster.ask(worker, Request::LockFirst { tree: TREE, range, mode, count: 1 });
+    let answer = cluster.ask(
+        worker,
+        Request::LockFirst {
+            tree: TREE,
+            range,
+            mode,
+            count: 1,
+            pick: tidepool_protocol::Pick::Any,
+        },
+    );
     let Ok(Reply::Scanned { rows, .. }) = answer else { panic!("{answer:?} to a taker") };
     (worker, value_of(rows.iter().next().expect("there is a job").1))
 }
@@ -85,7 +94,13 @@ fn an_acknowledged_update_is_not_passed_over_because_its_lock_was_taken_again() 
 
 #[test]
 fn a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way() {
-    let take = |mode| Request::LockFirst { tree: TREE, range: KeyRange::default(), mode, count: 1 };
+    let take = |mode| Request::LockFirst {
+        tree: TREE,
+        range: KeyRange::default(),
+        mode,
+        count: 1,
+        pick: tidepool_protocol::Pick::Any,
+    };
     let own_up = Request::TryAcquire(vec![(key(0), LockMode::ForUpdate, Premise::Any)]);
     for requests in [
         vec![lock(0, LockMode::Share, WaitPolicy::Wait)],
@@ -117,7 +132,18 @@ fn a_taker_asks_nothing_of_one_that_has_taken_a_job_and_deleted_it() {
     let owner = cluster.owner_of_first_leaf();
     let (worker, range, mode) =
         (cluster.begin(3 - owner), KeyRange::default(), LockMode::ForUpdate);
-    cluster.ask(worker, Request::LockFirst { tree: TREE, range, mode, count: 1 }).unwrap();
+    cluster
+        .ask(
+            worker,
+            Request::LockFirst {
+                tree: TREE,
+                range,
+                mode,
+                count: 1,
+                pick: tidepool_protocol::Pick::Any,
+            },
+        )
+        .unwrap();
     cluster.ask(worker, lock(0, LockMode::Delete, WaitPolicy::Wait)).unwrap();
     cluster.deaf = vec![3 - owner];
     assert_eq!(take_on(&mut cluster, owner).1, 1);
@@ -160,7 +186,13 @@ fn a_taker_waits_for_its_install_only_if_it_leaves_the_job_there() {
     for leaves_it in [false, true] {
         let mut cluster = drained_queue();
         let (taker, range) = (cluster.begin(1), KeyRange::default());
-        let take = Request::LockFirst { tree: TREE, range, mode: LockMode::ForUpdate, count: 1 };
+        let take = Request::LockFirst {
+            tree: TREE,
+            range,
+            mode: LockMode::ForUpdate,
+            count: 1,
+            pick: tidepool_protocol::Pick::Any,
+        };
         let Ok(Reply::Scanned { rows, .. }) = cluster.ask(taker, take) else { panic!("no job") };
         let job = value_of(rows.iter().next().unwrap().1);
         let write = if leaves_it { put(job as u32, job) } else { delete(job as u32) };

@@ -114,8 +114,11 @@ impl Database {
                         }
                 })),
                 (Premise::Any | Premise::Mark, _) => self.claim_blindly(id, row, mode)?,
-                (Premise::Absent | Premise::Late, _)
+                (Premise::Absent, _)
                     if !self.is_taken(row) && self.lock(id, row, mode)?.row.is_none() => {}
+                // A node waits for this only briefly.
+                (Premise::Late, _) if self.lock(id, row, mode).is_ok_and(|it| it.row.is_none()) => {
+                }
                 (Premise::AbsentSince(snapshot), _)
                     if !self.is_taken(row)
                         && matches!(self.lock(id, row, mode)?, LockedRow { row: None, changed } if changed <= *snapshot) =>

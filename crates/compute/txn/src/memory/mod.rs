@@ -399,17 +399,22 @@ impl Database {
                 }
                 self.scan(id, scan)?
             }
-            Request::LockFirst { tree, range, mode, count } => {
+            Request::LockFirst { tree, range, mode, count, pick } => {
                 let entries = entries_in(self.tree(*tree)?, range);
                 let keys = entries.map(|(key, _)| RowKey { tree: *tree, key: key.clone() });
                 let is_free = |row: &RowKey| {
-                    !self.intents.contains_key(&(id, row.clone()))
+                    pick.admits(&row.key)
+                        && !self.intents.contains_key(&(id, row.clone()))
                         && self.peek(id, row, *mode).is_some_and(|it| it.row.is_some())
                 };
                 let taken: Vec<_> = keys.filter(is_free).take(*count as usize).collect();
                 let mut rows = RowBatch::default();
                 for row in &taken {
-                    rows.push(&row.key, &self.lock(id, row, *mode)?.row.expect("it was just seen"));
+                    let found = match pick {
+                        crate::Pick::Look => self.peek(id, row, *mode),
+                        _ => Some(self.lock(id, row, *mode)?),
+                    };
+                    rows.push(&row.key, &found.and_then(|it| it.row).expect("it was just seen"));
                 }
                 let after = |row: &RowKey| KeyRange { start: row.key.successor(), ..range.clone() };
                 Reply::Scanned { rows, rest: taken.last().map(after) }

@@ -3,13 +3,16 @@
 //! A constraint is checked under a lock, on the newest rows. While the write stands, the lock keeps the answer true,
 //! so it need not count as a read. A rollback to a savepoint gives the lock up, but the client may act on what it has
 //! learnt: that a key is taken, or free, or referred to. So the rollback turns those checks into reads.
+//!
+//! A foreign key's parent must also be in the snapshot. All that the check learns of it is that it is there, which its
+//! key share keeps true until the commit, whatever becomes of its other columns.
 
-use tidepool_base::{KeyRange, TreeId};
+use tidepool_base::{KeyRange, Shortcut, TreeId};
 
 use super::buffer::Step;
 use super::view::Reads;
-use super::{Isolation, Result, State, Transaction};
-use crate::{EngineError, Reply, Request, Scan};
+use super::{Isolation, Result, State, Transaction, View};
+use crate::{EngineError, Reply, Request, RowKey, Scan};
 
 const ROWS_PER_SCAN: usize = 1024;
 
@@ -17,12 +20,15 @@ const ROWS_PER_SCAN: usize = 1024;
 pub(super) struct Checks {
     /// Since the first savepoint, in order.
     standing: Vec<(Step, TreeId, KeyRange)>,
+    /// Likewise, the parents that were found in the snapshot.
+    parents: Vec<(Step, RowKey)>,
     undone: Reads,
 }
 
 impl Checks {
     pub fn forget_standing(&mut self) {
         self.standing.clear();
+        self.parents.clear();
     }
 }
 
@@ -59,6 +65,33 @@ impl State {
             self.reads.add(tree, range.clone());
             self.checks.undone.add(tree, range);
         }
+        while let Some((_, row)) = self.checks.parents.pop_if(|it| it.0 >= step) {
+            self.reads.add(row.tree, KeyRange::only(row.key));
+        }
+    }
+}
+
+impl View {
+    pub(super) fn may_leave_parents_unread(&self) -> bool {
+        self.transaction().isolation() == Isolation::Serializable
+            && self.is_repeatable()
+            && Shortcut::UnreadParents.is_on()
+    }
+
+    /// [`Self::lock_required`], where the row counts as read unless it is found and kept.
+    pub(super) async fn check_parent(&self, row: &RowKey) -> Result<bool> {
+        let unnoted = self.transaction().repeatable_view();
+        unnoted.own_state().is_unnoted = true;
+        let is_present = unnoted.lock_required(row).await;
+        let mut state = self.transaction().state();
+        if is_present != Ok(true) {
+            state.reads.add(row.tree, KeyRange::only(row.key.clone()));
+        } else if !state.savepoints.is_empty() {
+            let step = state.buffer.take_step();
+            state.checks.parents.push((step, row.clone()));
+        }
+        drop(state);
+        is_present
     }
 }
 

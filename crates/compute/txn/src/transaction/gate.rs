@@ -139,6 +139,7 @@ impl Transaction {
     pub async fn make_final(&self) -> Result<Verified> {
         self.settle_guess().await?;
         self.discard_draws();
+        self.state().end_foresight();
         if self.is_in_attempt() {
             self.observe(Source::Anything).await?;
             self.close_gate();
@@ -152,6 +153,7 @@ impl Transaction {
     /// The way out for code that can't wait.
     pub fn make_final_now(&self) -> Result<Verified> {
         self.discard_draws();
+        self.state().end_foresight();
         if self.is_in_attempt() {
             self.observe_now(Source::Anything);
             drop(self.usable_state()?);
@@ -184,6 +186,9 @@ impl Transaction {
             self.discard_draws();
         }
         let state = &mut *self.state();
+        if !matches!(source, Source::Rows | Source::Definitions) {
+            state.end_foresight();
+        }
         let (attempt, has_slots) = (&state.attempt, state.attempt.premises.has_rows());
         match source {
             Source::Client => Prerequisite::None,

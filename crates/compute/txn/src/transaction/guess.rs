@@ -168,7 +168,11 @@ impl View {
     /// Makes a request that reads at the view's moment. If a guess is refused, it settles and asks again.
     pub(super) async fn ask(&self, request: impl Fn(Timestamp, bool) -> Request) -> Result<Reply> {
         let (moment, is_guess) = self.read_time().await?;
-        let reply = self.transaction().request(request(moment, is_guess)).await;
+        let first = request(moment, is_guess);
+        if let Some(reply) = self.transaction().foreseen(&first) {
+            return Ok(reply);
+        }
+        let reply = self.transaction().request(first).await;
         let is_refused = is_guess && matches!(reply, Err(EngineError::WrongGuess));
         if !is_refused {
             return reply;

@@ -263,11 +263,12 @@ impl View {
     pub async fn require(&self, row: &RowKey) -> Result<bool> {
         match self.transaction().require_at_once(row, self.known_snapshot())? {
             Some(is_present) => Ok(is_present),
+            None if self.may_leave_parents_unread() => Box::pin(self.check_parent(row)).await,
             None => Box::pin(self.lock_required(row)).await,
         }
     }
 
-    async fn lock_required(&self, row: &RowKey) -> Result<bool> {
+    pub(super) async fn lock_required(&self, row: &RowKey) -> Result<bool> {
         let (transaction, mut locked) = (self.transaction(), None);
         if !self.has_snapshot() && !transaction.has_awaited_in(row.tree) {
             locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Skip).await?;

@@ -184,6 +184,8 @@ impl Transaction {
                 let is_late = state.attempt.draws.has_spare_values();
                 state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
                 return state.write(position, Change::Put(value)).map(|()| true);
+            } else if state.buffer.slot(position).is_only_assumed_free() {
+                return state.write(position, Change::Put(value)).map(|()| true);
             } else if let Some(since) = state.assumes_free_since()
                 && state.buffer.slot(position).is_blank()
             {

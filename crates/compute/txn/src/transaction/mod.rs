@@ -14,7 +14,9 @@ mod draws;
 mod ending;
 mod events;
 mod following;
+mod foresight;
 mod gate;
+mod guarded;
 mod guess;
 mod habit;
 mod identity;
@@ -50,6 +52,7 @@ use buffer::Buffer;
 pub use doubt::Doubt;
 pub use draws::DrawingHabit;
 pub use events::{EventBlock, RecordedEvent};
+pub use foresight::{Foresight, Reading, Turn};
 pub use gate::{Gate, Source, Verified};
 pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
@@ -119,6 +122,7 @@ struct State {
     memo: Option<Rc<dyn std::any::Any>>,
     reads: Reads,
     checks: checks::Checks,
+    foreseeing: Option<Box<foresight::Foreseeing>>,
     locking_paces: ahead::LockingPaces,
     table_locks: TableLocks,
     allowance: Allowance,

@@ -4,7 +4,7 @@ use tidepool_base::{Change, KeyRange, RowBatch, Shortcut, Timestamp, TreeId};
 
 use super::buffer::Slot;
 use super::{Isolation, Locked, Result, Transaction, View};
-use crate::{EngineError, LockMode, LockedRow, Premise, Reply, Request, RowKey, WaitPolicy};
+use crate::{EngineError, LockMode, LockedRow, Pick, Premise, Reply, Request, RowKey, WaitPolicy};
 
 /// Has `ask` make a [`Request::Lock`] of the rows, or one of each if they are too wide for that. It `keep`s a part of each answer.
 pub async fn lock_at_any_width<T, E>(
@@ -99,12 +99,18 @@ impl View {
         range: KeyRange,
         mode: LockMode,
         count: u32,
+        pick: Pick,
     ) -> Result<(RowBatch, Option<KeyRange>)> {
         let transaction = self.transaction();
         // The statement may have made it spill. It must not take a key that a batch is about to write.
         transaction.wait_for_batches(0).await?;
-        let reply = transaction.request(Request::LockFirst { tree, range, mode, count }).await?;
+        let only_looks = pick == Pick::Look;
+        let request = Request::LockFirst { tree, range, mode, count, pick };
+        let reply = transaction.request(request).await?;
         let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
+        if only_looks {
+            return Ok((rows, rest));
+        }
         let mut taken = Vec::new();
         transaction.state().has_taken = true;
         for (key, row) in rows.iter() {

@@ -111,6 +111,9 @@ impl Transaction {
         }
         self.state().attempt.draws.note_request(&request);
         self.state().attempt.waits.note_request(&request);
+        if let Some(foreseeing) = &mut self.state().foreseeing {
+            foreseeing.note_request(&request);
+        }
         if draws::may_end_streak(&request) {
             self.give_back_spare_values();
         }

@@ -141,6 +141,7 @@ impl Transaction {
                 memo: _,
                 reads: _,
                 checks: _,
+                foreseeing: _,
 
                 awaited: _,
                 locking_paces: _,

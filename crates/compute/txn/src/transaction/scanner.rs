@@ -94,6 +94,11 @@ impl Scanner {
         matches!(&self.ahead, Some(Reply::Scanned { rows, rest: Some(_) }) if rows.is_empty())
     }
 
+    /// The reply to its first request, if that has brought it any further.
+    pub(super) fn into_ahead(self) -> Option<Reply> {
+        if self.is_held_back() { None } else { self.ahead }
+    }
+
     /// Of the rows that it has read ahead.
     pub fn held_bytes(&self) -> usize {
         if let Some(Reply::Scanned { rows, .. }) = &self.ahead { rows.size_bytes() } else { 0 }

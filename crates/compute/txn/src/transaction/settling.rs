@@ -118,6 +118,7 @@ impl State {
                 _ => self.buffer.now(),
             });
         }
+        self.end_foresight();
         self.savepoints.note_touched(position);
         self.attempt.premises.add(&mut self.buffer, position, premise);
     }

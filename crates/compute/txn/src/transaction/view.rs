@@ -29,6 +29,10 @@ pub(super) struct ViewState {
     step: Step,
     /// Whether it reads at the snapshot of the whole transaction, instead of one of its own.
     is_repeatable: bool,
+    /// Whether it must see the newest rows, and so takes no snapshot that is lent: see `foresight.rs`.
+    is_latest: bool,
+    /// Whether its one user decides what counts as read: see `checks.rs`.
+    pub is_unnoted: bool,
     /// Whether it has been lent, so that no statement knows all that is read through it.
     pub was_lent: bool,
     /// See [`View::set_wait_policies`].
@@ -169,7 +173,9 @@ impl Transaction {
     /// A view as under READ COMMITTED, whatever the isolation level: for the catalog, and for
     /// constraints that must hold of the newest rows.
     pub fn latest_view(&self) -> View {
-        self.new_view(false)
+        let view = self.new_view(false);
+        view.own_state().is_latest = true;
+        view
     }
 
     /// A view of the transaction's own snapshot, whichever view has been lent.
@@ -314,7 +320,12 @@ impl View {
         if let Some(snapshot) = self.known_snapshot() {
             return Ok(snapshot);
         }
-        let snapshot = self.transaction.take_snapshot().await?;
+        let may_borrow =
+            self.transaction.state().has_snapshot_to_lend() && !self.own_state().is_latest;
+        let snapshot = match may_borrow.then(|| self.transaction.lend_snapshot()).flatten() {
+            Some(lent) => lent,
+            None => self.transaction.take_snapshot().await?,
+        };
         let mut state = self.transaction.state();
         match &mut state.views[self.position] {
             ViewState { is_repeatable: true, .. } => state.snapshot = Some(snapshot),
@@ -344,7 +355,10 @@ impl View {
     /// Whether it may do without a snapshot: it is one READ COMMITTED statement's alone, has none yet,
     /// and need not look for writes that its transaction has spilled.
     pub fn is_private(&self) -> bool {
-        !self.transaction.has_spilled() && self.is_timeless() && !self.own_state().was_lent
+        !self.transaction.has_spilled()
+            && self.is_timeless()
+            && !self.own_state().was_lent
+            && !self.transaction.state().has_snapshot_to_lend()
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -618,10 +632,11 @@ impl View {
 
     pub(super) fn note_read(&self, tree: TreeId, range: impl FnOnce() -> KeyRange) {
         let mut state = self.transaction.state();
-        if state.isolation == Isolation::Serializable && state.views[self.position].is_repeatable {
-            state.reads.add(tree, range());
-        } else {
+        let ViewState { is_repeatable, is_unnoted, .. } = state.views[self.position];
+        if state.isolation != Isolation::Serializable || !is_repeatable {
             state.note_check(tree, range);
+        } else if !is_unnoted {
+            state.reads.add(tree, range());
         }
     }
 }

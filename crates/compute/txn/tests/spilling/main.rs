@@ -203,7 +203,15 @@ fn the_head_of_a_queue_is_locked_also_if_it_is_an_intent() {
     let engine = bank();
     let take = |worker: &Transaction| {
         let view = worker.view();
-        now(view.lock_first(TABLE, KeyRange::default(), LockMode::ForUpdate, 1)).0.len()
+        now(view.lock_first(
+            TABLE,
+            KeyRange::default(),
+            LockMode::ForUpdate,
+            1,
+            tidepool_txn::Pick::Any,
+        ))
+        .0
+        .len()
     };
     let writer = large(&engine);
     set(&writer, 70);
@@ -413,7 +421,13 @@ fn the_head_of_a_queue_passes_over_no_intent_for_being_wide() {
     spill(&writer);
     now(writer.commit());
     let view = begin(&engine, Isolation::ReadCommitted).view();
-    let (taken, _) = now(view.lock_first(TABLE, KeyRange::default(), LockMode::ForUpdate, 16));
+    let (taken, _) = now(view.lock_first(
+        TABLE,
+        KeyRange::default(),
+        LockMode::ForUpdate,
+        16,
+        tidepool_txn::Pick::Any,
+    ));
     assert_eq!(taken.len(), 16);
 }
 

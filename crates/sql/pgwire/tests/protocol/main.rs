@@ -17,6 +17,7 @@ mod login;
 mod mirror;
 mod newer_clients;
 mod panics;
+mod payments;
 mod portals;
 mod query_strings;
 mod reruns;

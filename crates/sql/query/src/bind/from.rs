@@ -275,6 +275,7 @@ impl<'a> Binder<'a> {
             columns,
             alone: false,
             takes: None,
+            sieve: Vec::new(),
             must_read_rows: false,
             keeps_order: false,
             share: None,

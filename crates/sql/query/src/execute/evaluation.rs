@@ -11,8 +11,9 @@ use tidepool_types::{Result, Value};
 use super::run::Run;
 use super::wait::{Halt, Step, Wait};
 use crate::Host;
-use crate::evaluate::{Answers, Stop};
+use crate::evaluate::{Answers, Inputs, Stop};
 use crate::expr::{Deferred, Expr, Operation, Slot};
+use crate::lists::Lists;
 
 #[derive(Default)]
 pub struct Evaluations<'p> {
@@ -22,6 +23,7 @@ pub struct Evaluations<'p> {
     suspended: Vec<Evaluation<'p>>,
     /// So many of them belong to steps further out than the present errand.
     set_aside: usize,
+    pub lists: RefCell<Lists>,
 }
 
 struct Evaluation<'p> {
@@ -51,6 +53,12 @@ impl Evaluations<'_> {
 }
 
 impl<'p> Run<'p> {
+    /// For the plan's own expressions.
+    #[inline]
+    fn inputs_with<'a>(&'a self, host: &'a dyn Host, answers: &'a RefCell<Answers>) -> Inputs<'a> {
+        self.inputs(host).with_answers(answers).with_lists(&self.evaluations.lists)
+    }
+
     /// `None` if the caller has had the value already, before a later expression made it wait.
     #[inline]
     fn value_once(&mut self, host: &dyn Host, expr: &'p Expr) -> Step<Option<Value>> {
@@ -115,7 +123,7 @@ impl<'p> Run<'p> {
         } else if self.stumbles() {
             return Err(self.stumble(condition));
         }
-        match self.inputs(host).with_answers(&self.evaluations.answers).truth(condition) {
+        match self.inputs_with(host, &self.evaluations.answers).truth(condition) {
             Ok(truth) => {
                 self.evaluations.answers.get_mut().clear();
                 Ok(truth == Some(true))
@@ -135,7 +143,7 @@ impl<'p> Run<'p> {
     }
 
     fn begin_evaluation(&mut self, host: &dyn Host, expr: &'p Expr) -> Step<Value> {
-        match self.inputs(host).with_answers(&self.evaluations.answers).evaluate(expr) {
+        match self.inputs_with(host, &self.evaluations.answers).evaluate(expr) {
             Ok(value) => {
                 self.evaluations.answers.get_mut().clear();
                 Ok(value)
@@ -192,7 +200,7 @@ impl<'p> Run<'p> {
                     _ => answers.record(needs, answer),
                 }
             }
-            match self.inputs(host).with_answers(&evaluation.answers).evaluate(evaluation.expr) {
+            match self.inputs_with(host, &evaluation.answers).evaluate(evaluation.expr) {
                 Ok(value) => return Ok(value),
                 Err(Stop::Failed(error)) => return Err(error.into()),
                 Err(Stop::Needs(needs)) => (evaluation.needs, has_waited) = (Some(needs), false),

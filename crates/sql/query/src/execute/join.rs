@@ -199,7 +199,10 @@ impl<'p> Lookup<'p> {
 
     /// Leaves the index's entries in `right` if they have all the columns, and else their rows.
     async fn fetch_through(&mut self, index: usize, run: &Run<'p>) -> Result<()> {
-        self.right.rows = run.view().get_all(&self.right.keys).await?;
+        self.right.rows = match self.right.keys.len() {
+            1 => run.get_some(&self.right.keys).await?,
+            _ => run.view().get_all(&self.right.keys).await?,
+        };
         if self.scan.is_covered_by(index) {
             return Ok(());
         }

@@ -28,7 +28,7 @@ const MAX_LATER_BATCH_ROWS: usize = 1024;
 const SINGLE_TURNS_AFTER_COLLISION: usize = 16;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
-const DOUBT_AFTER_CONFLICT: u8 = 32;
+pub const DOUBT_AFTER_CONFLICT: u8 = 32;
 
 pub struct Writing<'p> {
     node: &'p Node,

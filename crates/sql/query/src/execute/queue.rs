@@ -3,15 +3,16 @@
 
 use std::collections::VecDeque;
 
-use tidepool_base::{Key, KeyRange, Row, TreeId};
+use tidepool_base::{Key, KeyRange, Row, Shortcut, TreeId};
 use tidepool_catalog::Index;
-use tidepool_txn::{LockMode, RowKey, WaitPolicy};
+use tidepool_txn::{LockMode, Pick, RowKey, WaitPolicy};
 use tidepool_types::Result;
 
 use super::keys::ranges;
 use super::operator::{Cursor, Operator};
 use super::run::Run;
 use super::scan::{TableScan, load, tree_of};
+use super::sieve::Sieve;
 use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::node::{Node, Scan};
@@ -31,6 +32,8 @@ pub struct QueueScan<'p> {
     expected_rows: usize,
     /// How many tries in a row have found nothing to take.
     misses: usize,
+    /// If the ranges leave some conditions open.
+    sieve: Option<Sieve<'p>>,
     /// If only an ordinary scan will do.
     ordinary: Option<Cursor<'p>>,
 }
@@ -38,7 +41,8 @@ pub struct QueueScan<'p> {
 impl<'p> QueueScan<'p> {
     pub fn new(node: &'p Node, scan: &'p Scan, mode: LockMode) -> Self {
         let (ranges, taken, expected_rows, misses, ordinary) = Default::default();
-        QueueScan { node, scan, mode, ranges, taken, expected_rows, misses, ordinary }
+        let sieve = (!scan.sieve.is_empty()).then(|| Sieve::new(node, scan));
+        QueueScan { node, scan, mode, ranges, taken, expected_rows, misses, sieve, ordinary }
     }
 
     pub async fn take_batch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
@@ -56,7 +60,10 @@ impl<'p> QueueScan<'p> {
         let is_read_in_part = run.is_read_in_part || run.program.may_abandon_locking;
         let most_rows = if is_read_in_part { 1 } else { MAX_BATCH_ROWS };
         let (tree, count) = (tree_of(self.scan), self.expected_rows.clamp(1, most_rows));
-        let (batch, rest) = run.view().lock_first(tree, range, self.mode, count as u32).await?;
+        let (batch, rest) = match &mut self.sieve {
+            Some(sieve) => Box::pin(sieve.lock_first(range, (self.mode, count), run, host)).await?,
+            None => run.view().lock_first(tree, range, self.mode, count as u32, Pick::Any).await?,
+        };
         self.ranges.get_or_insert_default().extend(rest);
         self.misses += usize::from(batch.is_empty());
         if self.scan.access.index.is_some() && batch.len() > 1 {
@@ -66,7 +73,7 @@ impl<'p> QueueScan<'p> {
         // The holder of a row needs its entry to commit. So those go back before the statement can wait.
         for (key, entry) in batch.iter() {
             let at = self.row_key(key, entry)?;
-            if let Some(row) = self.lock_row(&at, run).await? {
+            if let Some(row) = self.lock_row(&at, run, host).await? {
                 self.taken.push_back((at, row));
                 self.misses = 0;
             } else {
@@ -117,7 +124,12 @@ impl<'p> QueueScan<'p> {
     }
 
     /// An index entry's lock only keeps other takers away. Anyone may have locked its row.
-    async fn lock_row(&self, at: &RowKey, run: &Run<'p>) -> Result<Option<Row>> {
+    async fn lock_row(
+        &self,
+        at: &RowKey,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<Row>> {
         let mut locked = run.view().lock(at, self.mode, WaitPolicy::Skip).await?;
         if locked.is_none() {
             // The lock may be that of an acknowledged commit, which a read waits for.
@@ -125,10 +137,14 @@ impl<'p> QueueScan<'p> {
             locked = run.view().lock_for_client(at, self.mode, WaitPolicy::Skip).await?;
         }
         let Some(locked) = locked else { return Ok(None) };
+        let mut is_wanted = locked.row.is_some();
+        // It may have changed since it was sifted.
+        if let Some(row) = locked.row.as_ref().filter(|_| self.sieve.is_some()) {
+            load(self.node, self.scan, &at.key, row, run)?;
+            is_wanted = run.check(host, &self.scan.sieve).await?;
+        }
         // If the statement has taken a snapshot since it began, the row must be in it.
-        if locked.row.is_none()
-            || run.view().has_snapshot() && !run.view().sees_committed(at).await?
-        {
+        if !is_wanted || run.view().has_snapshot() && !run.view().sees_committed(at).await? {
             run.view().transaction().end_use(at, locked.lock).await?;
             return Ok(None);
         }
@@ -139,7 +155,10 @@ impl<'p> QueueScan<'p> {
 impl<'p> Operator<'p> for QueueScan<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
         let may_lock_first = |tree| run.view().may_lock_first(tree);
-        if run.shares_view || ![self.table(), tree_of(self.scan)].into_iter().all(may_lock_first) {
+        if run.shares_view
+            || self.sieve.is_some() && !Shortcut::SiftedQueues.is_on()
+            || ![self.table(), tree_of(self.scan)].into_iter().all(may_lock_first)
+        {
             self.scan_ordinarily(run);
         }
     }
@@ -172,7 +191,10 @@ impl<'p> Operator<'p> for QueueScan<'p> {
 
     fn held_bytes(&self) -> usize {
         let taken = self.taken.iter().map(|(at, row)| at.key.len() + row.len());
-        taken.chain(self.ordinary.iter().map(Cursor::held_bytes)).sum()
+        taken
+            .chain(self.sieve.iter().map(Sieve::held_bytes))
+            .chain(self.ordinary.iter().map(Cursor::held_bytes))
+            .sum()
     }
 
     fn expect_rows(&mut self, count: usize) {

@@ -74,6 +74,7 @@ pub struct Run<'p> {
     /// By length, the last key that was put in a slot. It is written over if nothing else has kept it.
     short_keys: [Option<Arc<[u8]>>; MAX_SHORT_KEY_BYTES + 1],
     pub(super) budget: Rc<Budget>,
+    pub(super) guard: super::guarded::Guard,
     pub(super) evaluations: Evaluations<'p>,
     pub(super) wait: Wait<'p>,
     pub(super) steps: Cell<u64>,
@@ -143,6 +144,7 @@ impl<'p> Run<'p> {
             station: None,
             short_keys: Default::default(),
             budget: Budget::new(host.work_space().clone(), 0),
+            guard: Default::default(),
             evaluations: Evaluations::default(),
             wait: Wait::Pause,
             steps: Cell::new(0),
@@ -156,6 +158,7 @@ impl<'p> Run<'p> {
         self.steps.set(0);
         (self.locks_to_come, self.parts_tied_to_snapshot) = (self.program.locking_parts, 0);
         self.view = Some(view);
+        self.begin_guard();
     }
 
     /// Lets go of the transaction and of every value, and keeps what a next execution can use again.
@@ -169,6 +172,7 @@ impl<'p> Run<'p> {
         recycle(&mut self.started_scans);
         self.join_filters.clear();
         self.listings.clear();
+        self.evaluations.lists.get_mut().clear();
         self.first_fetch_rows = 0;
         self.bounds.clear();
         if !(self.written.is_empty() && self.repetitions.is_empty()) {
@@ -189,7 +193,10 @@ impl<'p> Run<'p> {
     /// Comes before a lock, a write or a row for the caller, each of which may mean a wait: see `plan/moment.rs`.
     #[inline]
     pub async fn prepare_to_wait(&self) -> Result<()> {
-        if self.program.needs_snapshot_to_wait && !self.view().has_snapshot() {
+        if self.program.needs_snapshot_to_wait
+            && !self.view().has_snapshot()
+            && !self.has_only_assumed()
+        {
             Box::pin(self.view().snapshot()).await?;
         }
         self.mind_later_parts().await
@@ -308,6 +315,9 @@ impl<'p> Run<'p> {
 
     /// Completes the CTEs that write, whether or not they were read, and fires AFTER triggers.
     pub async fn finish_writes(&mut self, host: &mut dyn Host) -> Result<()> {
+        if self.program.guarded.is_some() {
+            Box::pin(self.end_guard()).await?;
+        }
         // PostgreSQL starts with the last.
         for (id, _) in self.program.ctes.iter().enumerate().rev().filter(|(_, cte)| cte.writes) {
             Box::pin(self.exhaust_cte(host, id)).await?;

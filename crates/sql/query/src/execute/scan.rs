@@ -617,7 +617,7 @@ impl Fetched {
 
     pub async fn read(&mut self, run: &Run<'_>) -> Result<()> {
         if !self.keys.is_empty() {
-            self.rows = run.view().get_some(&self.keys).await?;
+            self.rows = run.get_some(&self.keys).await?;
         }
         Ok(())
     }

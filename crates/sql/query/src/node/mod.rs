@@ -58,6 +58,9 @@ pub struct Program {
     /// Checked before any worker starts.
     #[serde(skip)]
     pub unfit_partitions: Vec<crate::plan::UnfitPartitions>,
+    /// If it looks only for keys that it may be about to insert.
+    #[serde(skip)]
+    pub guarded: Option<crate::plan::Guarded>,
     /// A name for each slot.
     pub labels: Vec<Text>,
 }

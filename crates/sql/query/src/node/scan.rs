@@ -52,6 +52,9 @@ pub struct Scan {
     pub alone: bool,
     /// The rows are the head of a queue: it locks them like this as it goes, and skips locked ones.
     pub takes: Option<LockMode>,
+    /// If so, the conditions that a key of its ranges may fail. It takes only rows that have met them.
+    #[serde(skip)]
+    pub sieve: Vec<Expr>,
     /// Its rows will be locked without waiting. Reading each first waits for a writer that has been
     /// acknowledged, so an index's entry won't do.
     pub must_read_rows: bool,
@@ -193,6 +196,12 @@ impl Access {
 impl Scan {
     pub fn index(&self) -> Option<&Index> {
         self.access.index.map(|position| &self.of.table.indexes[position])
+    }
+
+    /// Whether an index has a part such as `(a > b)`, which only that spelling matches.
+    pub fn has_condition_as_key(&self) -> bool {
+        let mut parts = self.indexes.iter().flat_map(|shape| &shape.parts);
+        parts.any(crate::plan::is_spelled_out)
     }
 
     /// Whether it reads whole primary keys, and so needs no range.

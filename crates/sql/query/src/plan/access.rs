@@ -57,7 +57,8 @@ impl Planner<'_> {
             exprs.for_each(|expr| self.estimator.oracle.respell(expr, part));
         }
         let demand = &demand;
-        let may_append = |it: &Expr| is_either(it) && it.arguments().len() <= MAX_APPENDED_CHOICES;
+        let may_append =
+            |it: &Expr| is_either(it, &scan) && it.arguments().len() <= MAX_APPENDED_CHOICES;
         if scan.indexes.is_empty() || !conditions.iter().any(may_append) {
             return self.plan_path(scan, conditions, demand);
         }
@@ -196,7 +197,7 @@ impl Planner<'_> {
             Candidate { access: found.access, estimate: Estimate::default(), share, settled };
 
         let is_promising = |it: &Expr| {
-            is_either(it)
+            is_either(it, scan)
                 && all_choices_read(it, &path.parts.iter().flat_map(|it| it.0.slots()).collect())
         };
         let ors =
@@ -300,8 +301,15 @@ impl Planner<'_> {
     }
 }
 
-fn is_either(condition: &Expr) -> bool {
-    matches!(condition, Expr::Apply(Operation::Or, _)) && condition.is_plain()
+/// Whether it is an OR whose parts may be evaluated more often, or sooner. Whatever in it may wait has one value for the whole scan.
+fn is_either(condition: &Expr, scan: &Scan) -> bool {
+    let waits_for_each_row = &mut |part: &Expr| {
+        matches!(part, Expr::Apply(Operation::Deferred(_), _))
+            && part.reads(|slot| scan.of.contains(slot))
+    };
+    matches!(condition, Expr::Apply(Operation::Or, _))
+        && !condition.must_run()
+        && !condition.any(waits_for_each_row)
 }
 
 /// Of those that may be true.

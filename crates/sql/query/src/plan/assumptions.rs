@@ -67,11 +67,16 @@ impl Assumptions {
     pub fn hold_for(&self, values: Values<'_>) -> bool {
         self.0.iter().all(|(question, assumed)| match (*assumed, question.answer(values)) {
             (Some(Answer::Size(assumed)), Some(Answer::Size(found))) => {
-                assumed.max(found) <= SMALL_SIZE.max(SIZE_TOLERANCE * assumed.min(found))
+                assumed.max(found) <= greatest_alike(assumed.min(found))
             }
             (assumed, found) => assumed == found,
         })
     }
+}
+
+/// The greatest size that shares a plan with this one.
+pub fn greatest_alike(size: f64) -> f64 {
+    SMALL_SIZE.max(SIZE_TOLERANCE * size)
 }
 
 /// Answers the planner's questions, and remembers them.

@@ -2,15 +2,19 @@
 
 use tidepool_types::{Comparison, KeyOrder, Type, Value};
 
-use super::assumptions::{Oracle, Question};
+use super::assumptions::{Oracle, Question, greatest_alike};
 use super::estimate::Estimator;
 use crate::expr::{Expr, Operation};
 use crate::node::{Access, Bound, KeyTerm, Scan, SortKey, Subquery};
 
 /// A guess at the length of a list that is not known yet.
 pub const LIST_LENGTH: f64 = 10.0;
-/// Lists for several parts give a key for each combination.
-const MAX_COMBINATIONS: f64 = 1024.0;
+/// Lists for several parts give a key for each combination. So many are worth it whatever the table holds.
+const FEW_COMBINATIONS: f64 = 1024.0;
+/// More must each spare the reading of so many rows.
+const ROWS_PER_COMBINATION: f64 = 8.0;
+/// They are all in memory. This holds for the longest lists that the plan may be used for.
+const MAX_COMBINATIONS: f64 = 262_144.0;
 
 /// What a tree's keys are sorted by.
 pub type Parts = [(Expr, KeyOrder)];
@@ -36,7 +40,7 @@ pub struct Matcher<'a, 'e> {
 impl<'a> Matcher<'a, '_> {
     pub fn keys(&self, parts: &Parts) -> Match<'a> {
         let mut found = Match { ranges: 1.0, ..Match::default() };
-        let mut lists: Vec<&Expr> = Vec::new();
+        let (mut lists, mut most_ranges) = (Vec::<&Expr>::new(), 1.0);
         for (part, _) in parts {
             let list = || {
                 let (term, condition) = self.list_for(part)?;
@@ -48,13 +52,19 @@ impl<'a> Matcher<'a, '_> {
                     _ => (condition.subquery().and_then(|id| self.estimator.listed(id)))
                         .map_or(LIST_LENGTH, |it| it.rows),
                 };
-                let is_counted = |it: &Expr| {
-                    it.subquery().is_none()
-                        && it.arguments().last().and_then(known_length).is_some()
+                most_ranges *= match &term {
+                    KeyTerm::AnyOf(list) => greatest_length(list, &self.estimator.oracle),
+                    _ => f64::INFINITY,
                 };
                 lists.push(condition);
-                let is_few = lists.iter().all(|it| is_counted(it))
-                    && found.ranges * length <= MAX_COMBINATIONS;
+                let rows_left = || {
+                    self.estimator.rows_of(&self.scan.of)
+                        * self.estimator.selectivity(found.used.iter().copied())
+                };
+                let ranges = found.ranges * length;
+                let is_few = lists.len() > 1
+                    && most_ranges <= MAX_COMBINATIONS
+                    && (ranges <= FEW_COMBINATIONS || ranges * ROWS_PER_COMBINATION <= rows_left());
                 (lists.len() == 1 || is_few).then(|| {
                     found.ranges *= length;
                     (term, condition)
@@ -259,6 +269,12 @@ fn known_length(list: &Expr) -> Option<usize> {
 pub fn list_length(list: &Expr, oracle: &Oracle<'_>) -> f64 {
     let length = known_length(list).map(|it| it as f64);
     length.or_else(|| oracle.size(Question::Count(list.clone()))).unwrap_or(LIST_LENGTH).max(1.0)
+}
+
+/// In any run of the plan.
+fn greatest_length(list: &Expr, oracle: &Oracle<'_>) -> f64 {
+    let assumed = || oracle.size(Question::Count(list.clone())).map(greatest_alike);
+    known_length(list).map(|it| it as f64).or_else(assumed).unwrap_or(f64::INFINITY).max(1.0)
 }
 
 /// The ways in which a condition can be true, each as the conditions that then hold. `None` if there

@@ -1,12 +1,12 @@
 //! Finding the scans under SKIP LOCKED whose rows the pages' owners can choose.
 //!
 //! An owner locks the first free keys of a range, and knows no conditions. A row that was locked
-//! only to be turned down would be skipped meanwhile by a worker that wanted it. So the range must
-//! be all the conditions that there are. And there must be a LIMIT: such a scan has no snapshot, and
-//! would go on for as long as others add rows.
+//! only to be turned down would be skipped meanwhile by a worker that wanted it. So any conditions
+//! that the range leaves open are tried first, on rows that are not locked (`execute/sieve.rs`).
+//! And there must be a LIMIT: such a scan has no snapshot, and would go on for as long as others add rows.
 
 use tidepool_txn::{LockMode, WaitPolicy};
-use tidepool_types::Comparison;
+use tidepool_types::{Comparison, Volatility};
 
 use crate::expr::{Expr, Operation};
 use crate::node::{Action, KeyTerm, Kind, Node, Program, Scan, SubqueryForm};
@@ -35,17 +35,41 @@ pub(super) fn mark_queues(program: &mut Program) {
                 && let [target] = &lock.targets[..]
                 && target.wait == WaitPolicy::Skip
                 && target.mode.writes()
-                && let Kind::Scan(scan) = &mut beneath_projections(&mut node.inputs[0]).kind
+                && let Some((scan, timed)) = scan_beneath(&mut node.inputs[0])
                 && scan.only_key().is_none()
                 && !scan.access.reverse
-                && scan.filter.iter().all(|condition| is_enforced(scan, condition))
+                && let open = scan.filter.iter().filter(|condition| !is_enforced(scan, condition))
+                && let sieve = Vec::from_iter(open.chain(timed).cloned())
+                // A function could tell that it is called twice, or for rows that no one asks for.
+                && !sieve.iter().any(Expr::calls_functions)
             {
+                scan.sieve = sieve;
                 // It is as strong, and spares the DELETE a round trip.
                 let is_deleted =
                     target.mode == LockMode::ForUpdate && deleted_from.contains(&scan.of.table.id);
                 scan.takes = Some(if is_deleted { LockMode::Delete } else { target.mode });
             }
         });
+    }
+}
+
+/// With the conditions that stand above it because they read the clock. It does no harm to try those twice.
+fn scan_beneath(node: &mut Node) -> Option<(&mut Scan, &[Expr])> {
+    let mut is_erratic = |part: &Expr| match part {
+        Expr::Apply(Operation::Function(it), _) if it.name == "clock_timestamp" => false,
+        Expr::Apply(Operation::Deferred(_), _) => true,
+        Expr::Apply(operation, _) => operation.volatility() == Volatility::Volatile,
+        _ => false,
+    };
+    let Node { kind, inputs, .. } = beneath_projections(node);
+    match (kind, &mut inputs[..]) {
+        (Kind::Scan(scan), _) => Some((scan, &[])),
+        (Kind::Filter(timed), [Node { kind: Kind::Scan(scan), .. }])
+            if !timed.iter().any(|it| it.any(&mut is_erratic)) =>
+        {
+            Some((scan, timed))
+        }
+        _ => None,
     }
 }
 
@@ -97,6 +121,10 @@ fn is_enforced(scan: &Scan, condition: &Expr) -> bool {
         part.is_some_and(|part| condition.comparisons().any(|it| it == (part, test, value)))
     };
     let is_equality = parts.iter().zip(&access.equal).any(|(part, term)| match term {
+        KeyTerm::Value(value) if condition == part => *value == Expr::TRUE,
+        KeyTerm::Value(value) if *condition == part.clone().negated() => {
+            *value == Expr::Constant(false.into())
+        }
         KeyTerm::Value(value) => compares(Some(part), Comparison::Equal, value),
         KeyTerm::Null => *condition == Operation::IsNull.of([part.clone()]),
         _ => false,

@@ -97,6 +97,11 @@ impl Planner<'_> {
     fn plan_node(&self, mut node: Node, mut conditions: Vec<Expr>, exact: &Demand) -> Node {
         let (plain, demand) = (Demand::default(), &exact.open_ended());
         let is_false = |it: &Expr| it.as_constant().is_some_and(|it| !it.is_true());
+        if let Kind::Scan(scan) = &node.kind
+            && !scan.has_condition_as_key()
+        {
+            conditions = super::negation::without_negations(conditions);
+        }
         match std::mem::take(&mut node.kind) {
             scan @ Kind::Scan(_) if conditions.iter().any(is_false) => {
                 conditions.retain(|it| !is_false(it));

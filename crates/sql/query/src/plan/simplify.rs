@@ -1,13 +1,12 @@
 //! Folding constants, with the errors that PostgreSQL raises when it does so.
 
-use tidepool_types::{Comparison, Context, Result, Value, Volatility};
+use tidepool_types::{Context, Result, Value, Volatility};
 
 use crate::evaluate::Inputs;
 use crate::expr::{Expr, Operation};
+use crate::lists::bisected;
 use crate::node::{Kind, Node, Program};
 
-/// A longer list of constants is searched by bisection.
-const SHORT_LIST: usize = 8;
 /// Plans are kept, and planning can't be stopped. So a larger result is left for the run to make.
 const MAX_FOLDED_BYTES: usize = 256 << 10;
 
@@ -108,22 +107,7 @@ fn fold(expr: &Expr) -> Result<Option<Expr>> {
                 matches!(operation, Operation::Function(_)) && !matches!(value, Value::Numeric(_));
             (!is_made || value.size_bytes() <= MAX_FOLDED_BYTES).then_some(Expr::Constant(value))
         }
-        (Operation::Quantified { test, all }, [value, Expr::Constant(Value::Array(array))])
-            if array.elements.len() > SHORT_LIST
-                && **test
-                    == Operation::Compare(if *all {
-                        Comparison::NotEqual
-                    } else {
-                        Comparison::Equal
-                    }) =>
-        {
-            let mut elements = array.elements.clone();
-            elements.sort();
-            let found =
-                Operation::InSorted.of([value.clone(), Expr::Constant(Value::array(elements))]);
-            Some(if *all { found.negated() } else { found })
-        }
-        _ => None,
+        _ => bisected(expr),
     })
 }
 

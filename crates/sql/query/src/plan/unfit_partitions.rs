@@ -6,6 +6,7 @@
 use tidepool_catalog::{Language, ObjectId, Strategy};
 use tidepool_types::{Comparison, Result, SqlError, Type, Value, Volatility};
 
+use super::negation::having;
 use super::partitions::test_in;
 use super::{implies, listed_values, simplify};
 use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
@@ -44,9 +45,7 @@ impl UnfitPartitions {
             tree.for_each(&mut |node| match &node.kind {
                 Kind::Filter(own) => conditions.extend_from_slice(own),
                 Kind::Join(join) => conditions.extend_from_slice(&join.conditions),
-                Kind::Project(columns) => {
-                    computed.extend(columns.iter().rev().cloned())
-                }
+                Kind::Project(columns) => computed.extend(columns.iter().rev().cloned()),
                 // PostgreSQL may have put the query in its reader's place.
                 Kind::ReadCte { id, outputs, .. } => {
                     let sources = ctes[*id].outputs.iter().copied().map(Expr::Slot);
@@ -259,38 +258,10 @@ fn settled(mut open: Vec<Expr>) -> Option<Vec<Expr>> {
     (!all.iter().any(is_refuted)).then_some(all)
 }
 
-/// With its NOTs moved inward, as far as they go.
-fn without_not(condition: Expr) -> Expr {
-    use Operation::{And, Compare, Not, Or};
-    let all =
-        |parts: &[Expr]| Vec::from_iter(parts.iter().map(|it| without_not(it.clone().negated())));
-    match condition {
-        Expr::Apply(joint @ (And | Or), parts) => {
-            joint.of(Vec::from_iter(parts.into_iter().map(without_not)))
-        }
-        _ if let Some(inner) = without_truth_test(&condition) => without_not(inner),
-        Expr::Apply(Not, ref inner) => match &inner[0] {
-            tested if let Some(inner) = without_truth_test(tested) => without_not(inner.negated()),
-            Expr::Apply(Not, twice) => without_not(twice[0].clone()),
-            Expr::Apply(And, parts) => Or.of(all(parts)),
-            Expr::Apply(Or, parts) => And.of(all(parts)),
-            Expr::Apply(Compare(test), sides) => Compare(test.negated()).of(sides.clone()),
-            listed if let Some(spelled) = spelled_out(listed) => without_not(spelled.negated()),
-            _ => condition,
-        },
-        _ if let Some(spelled) = spelled_out(&condition) => spelled,
-        _ => condition,
-    }
-}
-
-/// `c = true` is `c`, and `c = false` its negation.
-fn without_truth_test(condition: &Expr) -> Option<Expr> {
-    condition.comparisons().find_map(|it| match it {
-        (inner @ Expr::Apply(..), Comparison::Equal, Expr::Constant(Value::Bool(holds))) => {
-            Some(if *holds { inner.clone() } else { inner.clone().negated() })
-        }
-        _ => None,
-    })
+/// With its NOTs moved inward, as far as they go, and its short lists as ORs and ANDs.
+fn without_not(mut condition: Expr) -> Expr {
+    condition.replace(&mut spelled_out);
+    having(condition, true)
 }
 
 /// A comparison with ANY or ALL of a short list, as one for each value.

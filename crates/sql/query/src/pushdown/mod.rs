@@ -207,6 +207,7 @@ fn detach(expr: &Expr, scan: &Scan, inputs: &Inputs<'_>) -> Option<Expr> {
         _ if part.any(&mut |inner| matches!(inner, Expr::Operand)) => None,
         _ => inputs.value(part).ok().map(Expr::Constant),
     });
+    detached.replace(&mut crate::lists::bisected);
     let is_too_slow = detached.any(&mut |part| match part {
         Expr::Constant(number @ Value::Numeric(_)) => number.size_bytes() > MAX_NUMBER_BYTES,
         Expr::Apply(operation, _) => !is_quick(operation),

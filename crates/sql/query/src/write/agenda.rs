@@ -24,6 +24,7 @@ use tidepool_types::{Result, SqlError, Value};
 use super::TableLayout;
 use super::checks::Checks;
 use super::foreign_keys::{Action, Cascades};
+use super::foresight::{Foreseer, LEAST_CALLS, Rows};
 use super::triggers::{Occasion, Queued};
 use crate::execute::out_of_memory;
 use crate::{Event, Host};
@@ -279,7 +280,7 @@ impl Agenda {
     /// Enforces foreign keys, and fires the AFTER triggers.
     pub async fn work_off(&self, host: &mut dyn Host) -> Result<()> {
         let (mut cascades, next) = (Cascades::default(), || self.0.borrow_mut().steps.pop_front());
-        let mut steps_until_handover = 0;
+        let (mut steps_until_handover, mut foreseer) = (0, None);
         loop {
             if steps_until_handover == 0 {
                 if !self.0.borrow().deferred.is_empty() {
@@ -297,7 +298,18 @@ impl Agenda {
                 }
                 Step::RowTrigger(layout, call) => {
                     Box::pin(self.check_due(host, checks_due)).await?;
+                    if foreseer.is_none() && self.0.borrow().steps.len() >= LEAST_CALLS {
+                        foreseer = Foreseer::begin(host.transaction());
+                    }
+                    let watched = foreseer.as_mut().map(|foreseer| {
+                        foreseer.start_call();
+                        (foreseer, call.rows(), call.kind())
+                    });
                     Box::pin(layout.fire(host, call)).await?;
+                    if let Some((foreseer, rows, kind)) = watched {
+                        let upcoming = |most| self.rows_due(&layout, kind, most);
+                        Box::pin(foreseer.end_call(&rows, upcoming)).await?;
+                    }
                 }
                 Step::StatementTriggers { batch, round, assigned } => {
                     if round == self.0.borrow().batches[batch].round {
@@ -306,7 +318,20 @@ impl Agenda {
                 }
             }
         }
+        drop(foreseer);
         self.check_all(host).await
+    }
+
+    /// Those of up to so many of the next such calls.
+    fn rows_due(&self, layout: &TableLayout, kind: (usize, Event), most: usize) -> Vec<Rows> {
+        let state = self.0.borrow();
+        let rows = state.steps.iter().take(8 * most).filter_map(|(step, _)| match step {
+            Step::RowTrigger(of, call) if of.table.id == layout.table.id && call.kind() == kind => {
+                Some(call.rows())
+            }
+            _ => None,
+        });
+        rows.take(most).collect()
     }
 
     async fn fire_batch(

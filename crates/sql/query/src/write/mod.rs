@@ -8,6 +8,7 @@ mod deferrable_keys;
 mod duties;
 mod exclusion;
 mod foreign_keys;
+mod foresight;
 mod layout;
 mod proof;
 mod recomputer;

@@ -3,6 +3,7 @@
 use tidepool_catalog::{DueWork, Firing, Table, Trigger};
 use tidepool_types::{Result, Value, sql_error};
 
+use super::foresight::{Foreseer, LEAST_CALLS, Rows};
 use super::{TableLayout, evaluate_for};
 use crate::execute::out_of_memory;
 use crate::{Event, Host, TriggerCall};
@@ -71,6 +72,15 @@ impl Queued {
     pub fn is_deferred(&self, table: &Table, host: &dyn Host) -> bool {
         let trigger = &table.triggers[self.trigger];
         host.catalog_session().defers(trigger.id, trigger.deferrable)
+    }
+
+    pub fn rows(&self) -> Rows {
+        [self.old.clone(), self.new.clone()]
+    }
+
+    /// Which of its table's triggers it calls, and for what.
+    pub fn kind(&self) -> (usize, Event) {
+        (self.trigger, self.event)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -205,6 +215,8 @@ impl TableLayout {
 pub async fn work_off_deferred(host: &mut dyn Host, is_ending: bool) -> Result<()> {
     let session = host.catalog_session().clone();
     while let Some(mut claim) = session.claim_deferred(is_ending) {
+        let is_many = session.has_firings() && claim.remaining() >= LEAST_CALLS;
+        let mut foreseer = is_many.then(|| Foreseer::begin(host.transaction())).flatten();
         while let Some(work) = session.take_due(&mut claim) {
             host.transaction().breathe().await?;
             match work {
@@ -215,8 +227,15 @@ pub async fn work_off_deferred(host: &mut dyn Host, is_ending: bool) -> Result<(
                 DueWork::Firing(Firing { table, trigger, event, old, new }) => {
                     let catalog = session.last_seen();
                     let Some(table) = catalog.table(table) else { continue };
-                    if let Some(trigger) = table.triggers.iter().find(|it| it.id == trigger) {
-                        host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await?;
+                    let Some(trigger) = table.triggers.iter().find(|it| it.id == trigger) else {
+                        continue;
+                    };
+                    let rows = [old.clone(), new.clone()];
+                    foreseer.iter_mut().for_each(Foreseer::start_call);
+                    host.fire_trigger(TriggerCall { table, trigger, event, old, new }).await?;
+                    if let Some(foreseer) = &mut foreseer {
+                        let upcoming = |most| session.rows_due(&claim, (trigger.id, event), most);
+                        Box::pin(foreseer.end_call(&rows, upcoming)).await?;
                     }
                 }
             }

@@ -116,6 +116,65 @@ fn parameters_shape_the_plan() {
 }
 
 #[test]
+fn negations_and_subqueries_hide_no_key() {
+    let mut ledger =
+        Ledger::with(&["CREATE INDEX ON entries (reverses)", "CREATE INDEX ON entries (status)"]);
+    for (condition, rows) in [
+        ("NOT (id >= 4)", 3),
+        ("NOT (status <> 'pending')", 20),
+        ("NOT (id < 5 OR id > 8)", 4),
+        ("NOT (id NOT IN (5, 6))", 2),
+        ("NOT (id NOT BETWEEN 5 AND 6 AND reverses <> 5000)", 3),
+        ("(id > 2) IS FALSE", 2),
+        ("(id = 2) = true", 1),
+        ("id = 5 OR id = (SELECT 7)", 2),
+        ("id = (SELECT 7) OR reverses = (SELECT id FROM entries WHERE id = 5000)", 2),
+        ("id = (SELECT NULL::int) OR reverses = (SELECT 5000)", 1),
+    ] {
+        ledger.reads_little(&format!("SELECT day FROM entries WHERE {condition}"), &[], rows);
+    }
+}
+
+#[test]
+fn bound_lists_serve_several_parts_of_a_key() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (sent, status, at)"]);
+    let times = "{2020-01-02, 2020-01-03, NULL, 2020-01-03}";
+    for condition in [
+        "sent AND status = ANY ($1) AND at = ANY ($2)",
+        "sent IN (true, false) AND status = ANY ($1) AND at = ANY ($2)",
+        "sent AND status IN ('done', ($1::text[])[1]) AND at = ANY ($2::timestamp[])",
+    ] {
+        let query = format!("SELECT day FROM entries WHERE {condition}");
+        ledger.reads_little(&query, &["{done,failed}", times], 2);
+    }
+}
+
+/// Most rows meet a list only after it has been sorted.
+#[test]
+fn a_long_list_gives_the_same_answers_however_it_comes() {
+    let mut connection = Database::new().connect();
+    connection.rows("CREATE TABLE t AS SELECT nullif(n, 50) AS n FROM generate_series(1, 100) n");
+    let list = "90,3,70,70,15,99,42,8,61,200";
+    for (list, found, missing) in [(list.to_owned(), 8, 91), (format!("NULL,{list}"), 8, 0)] {
+        for array in [
+            "$1::int[]",
+            "string_to_array(btrim($1, '{}'), ',', 'NULL')::int[]",
+            "(SELECT $1::int[])::int[]",
+            "$1::int[] || 0 * coalesce(n, 0)",
+        ] {
+            let query = format!(
+                "SELECT count(*) FILTER (WHERE n = ANY ({array}) AND random() < 2), count(*) FILTER (WHERE n <> ALL ({array})) FROM t"
+            );
+            let answer = block_on(connection.run(&query, &[&format!("{{{list}}}")])).unwrap();
+            assert_eq!(answer.rows, [[found.to_string(), missing.to_string()]], "{array}");
+        }
+    }
+    let each_its_own = "SELECT sum((SELECT count(*) FROM t WHERE n = ANY (list)))
+        FROM (SELECT array_agg(n) AS list FROM t WHERE n < 40 GROUP BY n / 13) lists";
+    assert_eq!(connection.rows(each_its_own), [["39"]]);
+}
+
+#[test]
 fn a_column_keeps_its_index_against_a_wider_type() {
     let mut ledger =
         Ledger::with(&["CREATE INDEX ON entries (day)", "CREATE INDEX ON entries (at)"]);
