@@ -95,7 +95,7 @@ impl Floors {
                 }
             }
             Action::Lock { ref want, .. } => {
-                if !want.is_claim {
+                if !want.is_claim && !want.is_ranked {
                     self.note_look(traces);
                 }
                 if traces.released_at < self.settled_before {
@@ -104,7 +104,7 @@ impl Floors {
             }
             Action::Install { .. } | Action::InstallMany { .. } | Action::Fill { .. } => {}
             // Its client never heard that it held this.
-            Action::Release { locks: Locks::One(_), .. } => {}
+            Action::Release { locks: Locks::One(_) | Locks::Unheard, .. } => {}
             Action::Release { .. } if planted!(early_after_release) => {}
             _ if planted!(early_after_read) && action.only_reads() => {}
             // The holder of a lock could rely on the page until it let go, so a release counts too.

@@ -477,7 +477,8 @@ pub struct Want {
     pub is_brief: bool,
     /// A commit asks for it, so no client hears of the answer or holds the lock.
     pub is_claim: bool,
-
+    /// A shared reservation whose holder draws an id under it. It overlaps only with its like, which the coordinator commits in order.
+    pub is_ranked: bool,
     /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
     pub is_bulk: bool,
     /// The transaction that it writes intents for. Their locks are not in each other's way.
@@ -510,6 +511,7 @@ impl Want {
             premise,
             is_brief: false,
             is_claim: false,
+            is_ranked: false,
             is_bulk: false,
             principal: None,
             writer: None,
@@ -828,6 +830,8 @@ impl Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Locks {
     All,
+    /// All those of a transaction that has failed before its client heard anything of it.
+    Unheard,
     One(Ticket),
     /// A lock in this mode takes their place.
     Above(LockMode),
@@ -836,7 +840,7 @@ pub enum Locks {
 impl Locks {
     pub(crate) fn include(self, grant: Ticket, mode: LockMode) -> bool {
         match self {
-            Locks::All => true,
+            Locks::All | Locks::Unheard => true,
             Locks::One(one) => grant == one,
             Locks::Above(kept) => mode > kept,
         }

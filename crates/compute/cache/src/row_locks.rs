@@ -28,7 +28,8 @@ pub struct Holder {
     pub grant: Ticket,
     pub mode: LockMode,
     pub is_brief: bool,
-
+    /// See [`Want::is_ranked`].
+    pub is_ranked: bool,
     /// It took the row from the head of a queue, or then deletes it, or claims the key in order to delete it.
     pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
@@ -70,7 +71,7 @@ impl Holder {
             grant,
             mode,
             is_brief: false,
-
+            is_ranked: false,
             only_takes: false,
             is_chained: false,
             is_entry: false,
@@ -84,6 +85,7 @@ impl Holder {
 
     pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
         let overlaps = match want.premise {
+            _ if self.is_ranked != want.is_ranked && !planted!(sql_rank_shares_with_all) => false,
             Premise::Allows { is_exclusive: true, .. } => match want.handover {
                 Handover::None => self.turn == Turn::Stamped,
                 Handover::Takes => matches!(self.turn, Turn::Stamped | Turn::Committing),
@@ -159,8 +161,8 @@ impl RowLocks {
             return None;
         }
         let mut outcome = Outcome::Granted(None);
-        let Want { mode, is_brief, principal, .. } = *want;
-        let mut holder = Holder { is_brief, principal, ..Holder::new(caller, mode) };
+        let Want { mode, is_brief, is_ranked, principal, .. } = *want;
+        let mut holder = Holder { is_brief, is_ranked, principal, ..Holder::new(caller, mode) };
         match &want.premise {
             // The asker's node has put these in other terms.
             Premise::Late | Premise::Mark | Premise::Held => return Some(Outcome::Refused),
@@ -239,7 +241,9 @@ impl RowLocks {
                     |it: &&Holder| it.turn == Turn::Committing && it.transaction != transaction;
                 if let Some(predecessor) = self.holders.iter().find(is_predecessor) {
                     outcome = Outcome::HandedOver(predecessor.transaction);
-                } else if self.has_had_queue || *is_exclusive && self.writers().next().is_some() {
+                } else if self.has_had_queue && !is_ranked
+                    || *is_exclusive && self.writers().next().is_some()
+                {
                     outcome = Outcome::GrantedInDemand;
                 }
             }

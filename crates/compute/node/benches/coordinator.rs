@@ -11,7 +11,9 @@ mod cluster;
 use std::time::Duration;
 
 use tidepool_base::{Change, Edit, Field, Increment, Row, TransactionId, TreeId};
-use tidepool_protocol::{Commit, LockMode, Premise, Reply, Request, SequenceCall, Values, Write};
+use tidepool_protocol::{
+    Commit, EngineError, LockMode, Premise, Reply, Request, RowKey, SequenceCall, Values, Write,
+};
 
 use crate::cluster::{Cluster, commit, key, put, value_of};
 
@@ -21,15 +23,17 @@ const HOT_ACCOUNTS: u32 = 256;
 const SEQUENCE: TreeId = TreeId(77);
 const STEPS_A_SECOND: u32 = 1000;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Role {
     Timestamps,
     OrderedIds,
+    RankedIds,
     Sequencer,
 }
 
 struct Payment {
     id: TransactionId,
+    role: Role,
     account: u32,
     began: u64,
 }
@@ -38,7 +42,7 @@ fn main() {
     let mut arguments = std::env::args().skip(1).filter(|it| !it.starts_with('-'));
     let (rate, wanted) = (arguments.next(), arguments.next());
     let rate = rate.map_or(1_000_000, |it| it.parse().expect("a number of commits a second"));
-    for role in [Role::Timestamps, Role::Sequencer, Role::OrderedIds] {
+    for role in [Role::Timestamps, Role::Sequencer, Role::OrderedIds, Role::RankedIds] {
         if wanted.as_ref().is_none_or(|it| *it == format!("{role:?}")) {
             measure(role, rate);
         }
@@ -70,12 +74,17 @@ fn measure(role: Role, rate: u32) {
     hops.sort_unstable();
     let cost = costs[costs.len() / 2] / in_a_step;
     println!(
-        "{role:?}: {cost:.2?} a commit, so at most {:.1} million a second; {} hops, and {} at p99; {}% forwarded",
+        "{role:?}: {cost:.2?} a commit, so at most {:.1} million a second; {} hops, and {} at p99; {}% forwarded, {} ranks lost",
         1e-6 / cost.as_secs_f64(),
         hops[hops.len() / 2],
         hops[hops.len() * 99 / 100],
         100 * cluster.count(|it| it.forwarded_commits) / cluster.count(|it| it.commits),
+        cluster.count(|it| it.lost_ranks),
     );
+}
+
+fn one_more() -> Increment {
+    Increment { edits: [Edit::Add { column: 0, amount: 1.into() }].into(), guards: Vec::new() }
 }
 
 fn open_bank() -> Cluster {
@@ -107,18 +116,24 @@ impl Payment {
         let request = match role {
             Role::Timestamps => commit([put(any, number.into())]),
             Role::OrderedIds => Request::Sequence(SEQUENCE, SequenceCall::Draw(1)),
+            Role::RankedIds => Request::Rank(Some((SEQUENCE, 1))),
             Role::Sequencer => {
-                let edits = [Edit::Add { column: 0, amount: 1.into() }].into();
-                let forecast = Some(Increment { edits, guards: Vec::new() }.into());
-                let premise = Premise::successor(forecast, false);
+                let premise = Premise::successor(Some(one_more().into()), false);
                 Request::Acquire(vec![(key(hot), LockMode::NoKeyUpdate, premise)])
             }
         };
         cluster.submit(id, request);
-        Payment { id, account: hot, began: cluster.steps }
+        Payment { id, role, account: hot, began: cluster.steps }
     }
 
-    /// Says whether it has committed.
+    /// A busy payer, and a payee that is seldom another's.
+    fn shared_rows(&self) -> impl Iterator<Item = RowKey> {
+        let payee = (self.id.number as u32 * NODES + self.id.node.0).wrapping_mul(0x9e37_79b9);
+        let accounts = [self.account, (payee >> 8) % ACCOUNTS];
+        accounts.into_iter().filter(|_| self.role == Role::RankedIds).map(key)
+    }
+
+    /// Says whether it is over.
     fn advance(&self, cluster: &mut Cluster) -> bool {
         let now = cluster.now;
         let next = match cluster.node(self.id.node.0).take_reply(now, self.id) {
@@ -131,7 +146,24 @@ impl Payment {
                 // As long as a row of payday's history.
                 let row = Row::from_iter([Field::Integer(1 << 40); 6]);
                 let (change, id) = (Change::Put(row), drawn.values.next as u32);
-                commit([Write { change, ..put(id, 0) }])
+                let add = |row| Write {
+                    row,
+                    change: Change::Edit(one_more().edits),
+                    claim: Premise::Held,
+                };
+                commit(self.shared_rows().map(add).chain([Write { change, ..put(id, 0) }]))
+            }
+            Some(Ok(Reply::Noted)) => {
+                let share = |row| (row, LockMode::NoKeyUpdate, Premise::escrow(one_more()));
+                Request::Acquire(self.shared_rows().map(share).collect())
+            }
+            Some(Ok(Reply::Locked(_))) if self.role == Role::RankedIds => {
+                Request::Sequence(SEQUENCE, SequenceCall::Draw(1))
+            }
+            // The count of lost ranks has it.
+            Some(Err(EngineError::Cascade)) => {
+                cluster.end(self.id);
+                return true;
             }
             Some(Ok(Reply::Locked(rows))) => {
                 let row = rows[0].as_ref().and_then(|it| it.row.as_deref()).expect("it exists");

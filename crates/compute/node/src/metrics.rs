@@ -13,6 +13,9 @@ pub struct Metrics {
     /// Reservations that were granted before the last holder had its timestamp.
     pub handovers: u64,
     pub early_draws: u64,
+    /// Draws under rows that were only shared, and those of them whose transaction had to run again.
+    pub ranked_draws: u64,
+    pub lost_ranks: u64,
     /// Keys that were locked in the trip that drew them.
     pub drawn_keys: u64,
     /// Reads of a row that the shard had just committed, and had yet to install.

@@ -21,6 +21,8 @@ pub struct Stamps {
     unsent: Batch,
     in_flight: VecDeque<Batch>,
     pub early_luck: EarlyLuck,
+    /// For the early timestamps of commits that have a rank (`transactions/ranking.rs`).
+    pub ranked_credit: DrawingCredit,
 }
 
 /// How early timestamps have fared lately. Where clients read what they are about to write, nearly

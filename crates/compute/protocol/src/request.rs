@@ -205,6 +205,12 @@ pub enum Request {
     DrawEarly(TreeId),
     /// Takes that back, since too much has happened in between. The reply is `Noted`, at once.
     DiscardDraw,
+    /// Says that the next requests will be `Acquire`, a draw and the commit. The shared reservations of the first then overlap only with others
+    /// like them, and all those commit in the order of their draws. Any other request, or a commit that has been overtaken,
+    /// fails with [`crate::EngineError::Cascade`]. `LeaveChains` takes this back, and so does an `Acquire` that fails.
+    ///
+    /// It may name the draw's sequence and count, which are used as those of `DrawEarly`. The reply is `Noted` or `Refused`, at once.
+    Rank(Option<(TreeId, u64)>),
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),

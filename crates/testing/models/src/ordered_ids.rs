@@ -1,6 +1,6 @@
 //! Ids that commit in their order on a row, though its writers only share it.
 //!
-//! This is a design, which no code follows yet (`journal/models-of-the-fourth-design.md`). A writer asks
+//! The code has only writers whose clients have not heard, and a simpler rule (`journal/ranked-draws.md`). A writer asks
 //! the row's owner for its lock and the coordinator for an id at the same time, so either may be first.
 //! The coordinator keeps the row's drawers in a line, and stamps only its head. Each writer also
 //! locks one unique key, which stands for any other lock that it may wait for.

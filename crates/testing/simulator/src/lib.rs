@@ -69,7 +69,7 @@ pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     world.with(|world| {
         world.check_intents()?;
         match shape.sql {
-            Some(_) => sql::check(&world.sql.history, shape)?,
+            Some(_) => sql::check(&world.sql.history, &world.history, shape)?,
             None => check::check(&world.history, shape)?,
         }
         Ok(Summary::of(world, &marks))

@@ -76,6 +76,7 @@ impl Bug {
             "spills",
             "steady",
             "payday",
+            "ranks",
             "fuzzer",
             "stores",
             "scenarios",
@@ -103,6 +104,7 @@ impl Bug {
             "spills" => shape.with_spills(),
             "steady" => shape.with_steady_load(),
             "payday" => shape.with_payday(),
+            "ranks" => shape.with_ranks(),
             _ => shape,
         };
         shape.planted = Some(self.name);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidepool_base::Shortcuts;
 use tidepool_base::shortcuts::ShortcutError;
+use tidepool_base::{Shortcut, Shortcuts};
 use tidepool_node::{CacheConfig, Config, Placement};
 use tidepool_txn::Pushdown;
 
@@ -218,6 +218,17 @@ impl Shape {
         shape
     }
 
+    /// Like [`Self::with_sql`], under blind transfers with ordered ids. In two seeds of three they rank whatever has come of that before.
+    pub fn with_ranks(self) -> Shape {
+        let mut shape = self.with_sql();
+        let random = &mut Random::new(shape.seed.rotate_left(40) ^ 10);
+        shape.sql = shape.sql.map(|workload| workload.with_ranks(random));
+        shape.workload.clients_per_node = shape.workload.clients_per_node.max(3);
+        let load = random.pick(&[Shortcut::SeemBusy, Shortcut::SeemCrowded, Shortcut::RankedDraws]);
+        shape.shortcuts = shape.shortcuts.with(Shortcut::RankedDraws, true).with(load, true);
+        shape
+    }
+
     /// Like [`Self::with_sql`], under the load of `sql/steady.rs`.
     pub fn with_steady_load(self) -> Shape {
         let mut shape = self.with_sql();
@@ -281,6 +292,7 @@ impl Shape {
             Some(_) if self.load == Load::Steady => " --steady",
             Some(_) if self.load == Load::Payday => " --payday",
             Some(workload) if workload.has_batches => " --spills",
+            Some(workload) if workload.has_ranks => " --ranks",
             Some(_) => " --sql",
         };
         let chains = if self.workload.has_chains { " --chains" } else { "" };

@@ -24,6 +24,19 @@ fn a_recall_meets_a_commit_amid_its_claims() {
 }
 
 #[test]
+fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
+    for mark in [
+        "ranked_commit_is_held",
+        "rank_is_overtaken",
+        "rank_is_overdue",
+        "rank_meets_new_epoch",
+        "second_run_takes_shared_rows",
+    ] {
+        assert_reached(mark, |seed| Shape::draw(seed, None).with_ranks());
+    }
+}
+
+#[test]
 fn a_handover_meets_an_eviction() {
     assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
 }

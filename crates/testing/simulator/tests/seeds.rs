@@ -35,6 +35,11 @@ fn the_first_seeds_pass_with_spills() {
     assert_all_pass(40, |seed| Shape::draw(seed, None).with_spills());
 }
 
+#[test]
+fn the_first_seeds_pass_with_ranks() {
+    assert_all_pass(40, |seed| Shape::draw(seed, None).with_ranks());
+}
+
 /// Each kind of clients in turn, with a subset of the shortcuts. A quarter of the seeds start with none.
 #[test]
 fn the_first_seeds_pass_with_random_shortcuts() {

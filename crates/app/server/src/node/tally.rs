@@ -19,6 +19,8 @@ pub(super) const COUNTERS: &[Metric] = &[
     ("handovers_total", "Hot rows taken over as their holders began to commit.", |it| it.handovers),
     ("early_commits_total", "Commits stamped beside their claims.", |it| it.early_commits),
     ("early_draws_total", "Ordered values drawn beside their locks.", |it| it.early_draws),
+    ("ranked_draws_total", "Ordered values drawn under shared rows.", |it| it.ranked_draws),
+    ("lost_ranks_total", "Those whose transaction was overtaken, and ran again.", |it| it.lost_ranks),
 ("drawn_keys_total", "Keys locked in the trip that drew them.", |it| it.drawn_keys),
 ("fresh_reads_total", "Rows read back before their install.", |it| it.fresh_reads),
 ("waived_claims_total", "Entries of unread indexes that were written without a lock.", |it| it.waived_claims),
@@ -111,7 +113,10 @@ impl Cause {
             | Request::Leave(_)
             | Request::Intend(_) => Cause::TableLock,
             Request::Commit(_) => Cause::Commit,
-            Request::DrawEarly(_) | Request::DiscardDraw | Request::Sequence(..) => Cause::Sequence,
+            Request::DrawEarly(_)
+            | Request::DiscardDraw
+            | Request::Rank(_)
+            | Request::Sequence(..) => Cause::Sequence,
         }
     }
 }

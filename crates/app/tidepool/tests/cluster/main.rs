@@ -84,6 +84,7 @@ mod payday;
 mod plans;
 mod privileges;
 mod queues;
+mod ranked_draws;
 mod read_only;
 mod refusals;
 mod replaced_rows;

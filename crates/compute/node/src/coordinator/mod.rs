@@ -3,12 +3,14 @@
 pub(crate) mod deadlock;
 mod numbers;
 mod passed;
+mod ranks;
 mod rounds;
 mod sequencer;
 
 use tidepool_base::{Epoch, Incarnation, TransactionId};
 
 use crate::coordinator::numbers::Numbers;
+pub use crate::coordinator::numbers::decline_ranked;
 use crate::coordinator::rounds::Rounds;
 use crate::coordinator::sequencer::Sequencer;
 use crate::services::Services;
@@ -37,6 +39,10 @@ impl Coordinator {
                 shard.send(from, Message::Stamps { last: numbers.issue(commits) })
             }
             Message::Sequence(call) => _ = numbers.serve_sequence(shard, from, call),
+            Message::RankedCommit(commit) => {
+                numbers.serve_rank(shard, commit.rank.number, Some((from, commit)))
+            }
+            Message::StepAside { rank } => numbers.serve_rank(shard, rank, None),
             Message::DrawKey(call) => numbers.serve_key(shard, call),
             Message::Submission(submission) => {
                 sequencer.handle_submission(shard, numbers, from, submission)
@@ -52,6 +58,7 @@ impl Coordinator {
 
     pub fn handle_tick(&mut self, shard: &mut Services) {
         self.sequencer.review(shard);
+        self.numbers.review_ranks(shard);
         self.numbers.ask_for_next_epoch_in_time(shard);
         self.rounds.start_if_due(shard, self.numbers.issued());
     }
@@ -59,6 +66,7 @@ impl Coordinator {
     /// For the end of its epoch.
     pub fn resign(&mut self, shard: &mut Services) {
         self.sequencer.decline_all_held(shard);
+        self.numbers.decline_all_held(shard);
     }
 }
 

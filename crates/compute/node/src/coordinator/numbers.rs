@@ -5,17 +5,24 @@
 //! stopped, or has been evicted and has no client with a lease.
 
 use tidepool_base::control::ControlCommand;
-use tidepool_base::{Epoch, Incarnation, Timestamp, mark};
+use tidepool_base::{Epoch, Incarnation, Timestamp, TransactionId, mark};
 use tidepool_protocol::{Dispenser, SequenceCall};
 
+use crate::coordinator::ranks::Ranks;
 use crate::services::Services;
 use crate::transactions::drawn_keys::KeyCall;
+use crate::transactions::ranking::{Errand, RankedCommit};
 use crate::transport::message::{Call, Drawn, Message};
+use crate::wal::EncodedWrites;
+
+/// From its draw, a transaction needs two to come for its timestamp.
+const MOST_TRIPS_TO_AWAIT_RANK: u32 = 25;
 
 pub struct Numbers {
     epoch: Epoch,
     issued: Timestamp,
     dispenser: Dispenser,
+    ranks: Ranks<(Incarnation, RankedCommit)>,
     has_asked_for_next: bool,
 }
 
@@ -25,6 +32,7 @@ impl Numbers {
             epoch,
             issued: Timestamp::start_of(epoch),
             dispenser: Dispenser::new(epoch),
+            ranks: Ranks::default(),
             has_asked_for_next: false,
         }
     }
@@ -57,13 +65,71 @@ impl Numbers {
 
     /// Returns whether that was the transaction's last draw.
     pub fn serve_sequence(&mut self, shard: &mut Services, to: Incarnation, call: Call) -> bool {
-        let Call { transaction, ticket, sequence, call } = call;
+        let Call { transaction, ticket, sequence, call, rows } = call;
         let dispensed = self.dispenser.serve(sequence, call, shard.now);
         if !matches!(call, SequenceCall::GiveBack(..)) {
             let is_draw = matches!(call, SequenceCall::Draw(_) | SequenceCall::DrawLast(_));
-            let drawn = is_draw.then(|| Drawn { sequence, at: self.issue(1) });
+            let is_ranked = !rows.is_empty() && dispensed.values.count > 0;
+            let rank = is_ranked.then(|| self.ranks.draw(&rows, shard.now));
+            let drawn = is_draw.then(|| Drawn { sequence, at: self.issue(1), rank });
             shard.send(to, Message::Dispensed { transaction, ticket, dispensed, drawn });
         }
         matches!(call, SequenceCall::DrawLast(_)) && dispensed.values.count > 0
+    }
+
+    /// With no commit, the rank steps aside.
+    pub fn serve_rank(
+        &mut self,
+        shard: &mut Services,
+        rank: u64,
+        commit: Option<(Incarnation, RankedCommit)>,
+    ) {
+        self.ranks.arrive(rank, commit);
+        self.stamp_due_ranks(shard);
+    }
+
+    pub fn review_ranks(&mut self, shard: &mut Services) {
+        // A held commit's own shard waits for no longer than its patience.
+        let limit = shard.patience.trips(MOST_TRIPS_TO_AWAIT_RANK).min(shard.config.patience / 4);
+        self.ranks.give_up_after(limit, shard.now);
+        self.stamp_due_ranks(shard);
+    }
+
+    fn stamp_due_ranks(&mut self, shard: &mut Services) {
+        while let Some((node, commit)) = self.ranks.take_due() {
+            let RankedCommit { transaction, ref rank, ref errand } = commit;
+            match *errand {
+                Errand::Stamp(ticket) => {
+                    let stamp = self.ranks.stamp(rank).then(|| self.issue(1));
+                    shard.send(node, Message::RankedStamp { transaction, ticket, stamp });
+                }
+                Errand::Record(ref writes) if has_log_room(shard) && self.ranks.stamp(rank) => {
+                    self.append(shard, TransactionId { node, number: transaction }, writes)
+                }
+                Errand::Record(_) => decline_ranked(shard, node, &commit),
+            }
+        }
+    }
+
+    /// Stamps a forwarded record, and logs it.
+    pub fn append(&mut self, shard: &mut Services, of: TransactionId, writes: &EncodedWrites) {
+        shard.log.add_forwarded(self.issue(1), of, writes);
+        shard.append_if_full();
+    }
+
+    /// For the end of the epoch.
+    pub fn decline_all_held(&mut self, shard: &mut Services) {
+        self.ranks.take_held().for_each(|(node, commit)| decline_ranked(shard, node, &commit));
+    }
+}
+
+pub fn has_log_room(shard: &Services) -> bool {
+    shard.log.size_bytes() <= shard.config.max_log_bytes
+}
+
+/// A commit that has forwarded its record goes on at its own shard, and finds out there whether it still has its rank.
+pub fn decline_ranked(shard: &mut Services, node: Incarnation, commit: &RankedCommit) {
+    if let RankedCommit { transaction, errand: Errand::Record(_), .. } = *commit {
+        shard.send(node, Message::Declined { transaction, draw: None, is_doomed: false });
     }
 }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use tidepool_base::{Incarnation, Moment, TransactionId, planted};
 use tidepool_cache::{OfferId, Probe, Verdict};
 
-use crate::coordinator::numbers::Numbers;
+use crate::coordinator::numbers::{Numbers, has_log_room};
 use crate::coordinator::passed::Passed;
 use crate::services::Services;
 use crate::transport::message::{Item, Message, Predecessors, Submission};
@@ -162,16 +162,12 @@ impl Sequencer {
                         false => continue,
                     }
                 }
-                Some(item @ Item::Record { .. })
-                    if shard.log.size_bytes() > shard.config.max_log_bytes =>
-                {
+                Some(item @ Item::Record { .. }) if !has_log_room(shard) => {
                     decline(shard, transaction, &item, false);
                     continue;
                 }
                 Some(Item::Record { writes, offers }) => {
-                    let timestamp = numbers.issue(1);
-                    shard.log.add_forwarded(timestamp, transaction, &writes);
-                    shard.append_if_full();
+                    numbers.append(shard, transaction, &writes);
                     offers
                 }
             };

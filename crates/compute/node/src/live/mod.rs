@@ -198,6 +198,9 @@ impl LiveShard {
             Message::Submission(submission) if !is_current => {
                 coordinator::decline_late(shard, from, &submission)
             }
+            Message::RankedCommit(commit) if !is_current => {
+                coordinator::decline_ranked(shard, from, &commit)
+            }
             // These are about a submission, which may have been declined since.
             Message::PassedVerdict(_) | Message::PassedProbe(_) => {
                 if let Some(coordinator) = coordinator {
@@ -213,12 +216,17 @@ impl LiveShard {
                 recovery.take_next_steps(shard, transactions);
             }
             Message::Stamps { last } => transactions.handle_stamps(shard, last),
+            Message::RankedStamp { transaction, ticket, stamp } => {
+                transactions.with(transaction, |it| it.handle_ranked_stamp(shard, ticket, stamp))
+            }
             Message::Dispensed { transaction, ticket, dispensed, drawn } => {
                 transactions.handle_dispensed(shard, transaction, ticket, dispensed, drawn)
             }
             Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
             Message::WantStamps { .. }
             | Message::Sequence(_)
+            | Message::RankedCommit(_)
+            | Message::StepAside { .. }
             | Message::DrawKey(_)
             | Message::Submission(_)
             | Message::Report(_) => {

@@ -523,7 +523,9 @@ impl Transaction {
                 Premise::Late => premise = Premise::AbsentSince(self.began),
                 _ => {}
             }
-            Item::new(row, mode, premise, false)
+            let mut item = Item::new(row, mode, premise, false);
+            item.want.is_ranked = self.ranking.covers(&item.want.premise);
+            item
         };
         let items = locks.into_iter().map(item).collect();
         self.acquire(shard, Purpose::Lock, items, policy);
@@ -750,6 +752,9 @@ impl Transaction {
             _ => {}
         }
 
+        if busy.is_some() {
+            self.ranking.step_aside(shard);
+        }
         self.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
         (acquisition.first, acquisition.waiting_since) = (self.tickets.take(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
@@ -757,7 +762,9 @@ impl Transaction {
                 let end = count.min(done + acquisition.wave_size);
                 acquisition.wave_size = count.min(2 * acquisition.wave_size);
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
-                let waits = is_alone && acquisition.policy == WaitPolicy::Wait;
+                let waits = is_alone
+                    && acquisition.policy == WaitPolicy::Wait
+                    && !self.ranking.may_be_awaited();
                 if end - done >= shard.config.least_rows_per_gap
                     && matches!(acquisition.purpose, Purpose::Lock)
                 {
@@ -871,8 +878,9 @@ impl Transaction {
 
     /// For one that has failed, and holds none of its locks.
     pub fn drop_acquisition(&mut self, shard: &mut Services, failed: &Acquisition) {
-        if let Purpose::Commit(commit) = &failed.purpose {
-            self.turn_down(shard, commit);
+        match &failed.purpose {
+            Purpose::Commit(commit) => self.turn_down(shard, commit),
+            _ => self.ranking.end(shard),
         }
     }
 

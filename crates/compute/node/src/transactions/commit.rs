@@ -189,6 +189,7 @@ impl Transaction {
 
         // A bulk record would hold up the sequencer, and a check of reads needs its timestamp first.
         commit.may_pass_on &= self.chains.is_in_demand()
+            && !self.ranking.is_active()
             && !commit.writes.is_empty()
             && commit.reads.is_none()
             && !self.tables.has_closed_any()
@@ -214,7 +215,9 @@ impl Transaction {
         };
         let has_claims = !items.iter().all(Item::is_waived) && !commit.writes.is_empty();
         // One that has waited for its client saves little by a round trip less, and much by sharing an append.
-        let shares_log = !self.held.is_empty() && self.may_share_log(shard, &commit.writes);
+        let shares_log = !self.held.is_empty()
+            && !self.ranking.is_active()
+            && self.may_share_log(shard, &commit.writes);
         if has_claims
             && !shares_log
             && !self.phase.is_due()
@@ -222,7 +225,7 @@ impl Transaction {
             && !commit.may_pass_on
             && (!commit.writes.iter().any(claims_deletion) || planted!(early_deletion))
         {
-            self.early_stamp.ask(shard, &mut self.tickets);
+            self.early_stamp.ask(shard, &mut self.tickets, &mut self.ranking);
         }
         let policy = if commit.never_waits { WaitPolicy::Fail } else { WaitPolicy::Wait };
         self.acquire(shard, Purpose::Commit(commit), items, policy);
@@ -268,6 +271,7 @@ impl Transaction {
     /// For a commit that has failed, and holds none of its claims.
     pub fn turn_down(&mut self, shard: &mut Services, commit: &Commit) {
         self.early_stamp.give_up();
+        self.ranking.step_aside(shard);
         match commit.is_tentative {
             true => self.chains.withdraw_all(shard, &mut self.tickets),
             false => self.conclude(shard),
@@ -313,7 +317,8 @@ impl Transaction {
         };
         self.work = Work::Committing(committing);
         let is_serving = shard.standing.is_open() && shard.now < shard.standing.lease_until;
-        if (may_pass_on || shares_log) && is_serving && !self.chains.is_doomed() {
+        let is_doomed = self.chains.is_doomed() || self.ranking.is_lost();
+        if (may_pass_on || shares_log) && is_serving && !is_doomed {
             mark!(thin_commit_shares_log, shares_log);
             return self.forward(shard);
         }
@@ -434,6 +439,7 @@ impl Transaction {
 
     pub fn finish_logging(&mut self, shard: &mut Services) {
         shard.metrics.commits += 1;
+        self.ranking.end(shard);
         let took = shard.now - self.committing().since;
         shard.metrics.logging += took;
         shard.patience.note_logged(shard.now, took);

@@ -21,6 +21,7 @@ use tidepool_protocol::{Dispensed, Reply, SequenceCall};
 
 use crate::services::Services;
 use crate::transactions::drawn_keys::DrawnValue;
+use crate::transactions::ranking::{self, RowTags};
 use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Call, Drawn, Item, Message};
@@ -37,9 +38,16 @@ struct Asked {
 }
 
 impl EarlyDraw {
-    pub fn ask(&mut self, shard: &mut Services, tickets: &mut Tickets, sequence: TreeId) {
+    pub fn ask(
+        &mut self,
+        shard: &mut Services,
+        tickets: &mut Tickets,
+        sequence: TreeId,
+        most: u64,
+        rows: RowTags,
+    ) {
         if Shortcut::EarlyDraws.is_on() && shard.drawing_credit.allows_another() {
-            let call = next_call(tickets, sequence, SequenceCall::Draw(1));
+            let call = next_call(tickets, sequence, SequenceCall::Draw(most), rows);
             let coordinator = shard.standing.coordinator().expect("an open node has one");
             shard.send(coordinator, Message::Sequence(call.clone()));
             self.0 = Some(Asked { call, floor: Timestamp::ZERO, answer: None });
@@ -60,7 +68,7 @@ impl EarlyDraw {
         let Some(early) = self.0.take() else { return };
         shard.drawing_credit.note_waste();
         if let Some((dispensed, drawn)) = early.answer {
-            give_back(shard, drawn.sequence, dispensed);
+            take_back(shard, drawn, dispensed);
         }
     }
 
@@ -70,8 +78,11 @@ impl EarlyDraw {
     }
 
     fn standing_for(&self, sequence: TreeId, call: &SequenceCall) -> Option<&Call> {
-        let is_single = matches!(call, SequenceCall::Draw(1) | SequenceCall::DrawLast(1));
-        self.0.as_ref().map(|it| &it.call).filter(|it| it.sequence == sequence && is_single)
+        let (SequenceCall::Draw(most) | SequenceCall::DrawLast(most)) = *call else { return None };
+        let is_same = |it: &&Call| {
+            it.sequence == sequence && matches!(it.call, SequenceCall::Draw(asked) if asked == most)
+        };
+        self.0.as_ref().map(|it| &it.call).filter(is_same)
     }
 
     /// Says whether it was waiting for this one.
@@ -80,17 +91,17 @@ impl EarlyDraw {
         asked.map(|it| it.answer = Some((dispensed, drawn.expect("it was a draw")))).is_some()
     }
 
-    /// Once the value has come: that, or else the sequence from which to draw again.
-    fn settle(&mut self, shard: &mut Services) -> Option<Result<Dispensed, TreeId>> {
-        let &Asked { floor, answer, .. } = self.0.as_ref()?;
+    /// Once the value has come: that, or else the call to make again.
+    fn settle(&mut self, shard: &mut Services) -> Option<Result<(Dispensed, Drawn), SequenceCall>> {
+        let &Asked { floor, answer, call: Call { call, .. } } = self.0.as_ref()?;
         let (dispensed, drawn) = answer?;
         if drawn.at > floor || planted!(sql_early_draw_always_kept) && dispensed.values.count > 0 {
             self.0 = None;
             shard.metrics.early_draws += 1;
-            Some(Ok(dispensed))
+            Some(Ok((dispensed, drawn)))
         } else {
             self.waste(shard);
-            Some(Err(drawn.sequence))
+            Some(Err(call))
         }
     }
 }
@@ -113,12 +124,13 @@ impl Transaction {
             || self.chains.has_promised();
         let coordinator = shard.standing.coordinator().expect("an open node has one");
         if !is_sequenced
+            && !self.ranking.is_active()
             && matches!(call, SequenceCall::Draw(1))
             && self.draw_with_key(shard, sequence, coordinator).is_some()
         {
             return;
         }
-        let call = next_call(&mut self.tickets, sequence, call);
+        let call = next_call(&mut self.tickets, sequence, call, self.ranking.rows());
         self.work = Work::Drawing(call.clone());
         let message = match is_sequenced {
             true => Message::Submission(self.chains.submission(self.id.number, Item::Draw(call))),
@@ -142,7 +154,7 @@ impl Transaction {
                 if dispensed.values.count == 0 {
                     self.chains.set_promised(false);
                 }
-                self.finish_drawing(shard, dispensed);
+                self.finish_drawing(shard, dispensed, drawn);
             }
             _ => return is_early,
         }
@@ -151,22 +163,32 @@ impl Transaction {
 
     /// For a transaction that has its locks and wants its value.
     fn use_early_draw(&mut self, shard: &mut Services) {
+        let Work::Drawing(Call { sequence, .. }) = self.work else { unreachable!() };
         match self.early_draw.settle(shard) {
-            Some(Ok(dispensed)) => self.finish_drawing(shard, dispensed),
-            Some(Err(sequence)) => self.call_dispenser(shard, sequence, SequenceCall::Draw(1)),
+            Some(Ok((dispensed, drawn))) => self.finish_drawing(shard, dispensed, Some(drawn)),
+            Some(Err(call)) => self.call_dispenser(shard, sequence, call),
             None => {}
         }
     }
 
-    fn finish_drawing(&mut self, shard: &mut Services, dispensed: Dispensed) {
+    fn finish_drawing(&mut self, shard: &mut Services, dispensed: Dispensed, drawn: Option<Drawn>) {
         let Work::Drawing(call) = std::mem::take(&mut self.work) else { unreachable!() };
+        let rank = drawn.and_then(|it| it.rank);
+        shard.metrics.ranked_draws += u64::from(rank.is_some());
+        self.ranking.note_draw(rank);
         self.drawn = DrawnValue::of(call.sequence, dispensed, shard.now);
         self.reply(shard, Ok(Reply::Dispensed(dispensed)));
     }
 }
 
-fn next_call(tickets: &mut Tickets, sequence: TreeId, call: SequenceCall) -> Call {
-    Call { transaction: tickets.owner.number, ticket: tickets.take(1), sequence, call }
+fn next_call(tickets: &mut Tickets, sequence: TreeId, call: SequenceCall, rows: RowTags) -> Call {
+    Call { transaction: tickets.owner.number, ticket: tickets.take(1), sequence, call, rows }
+}
+
+/// For a draw that no one has seen.
+pub fn take_back(shard: &mut Services, drawn: Drawn, dispensed: Dispensed) {
+    drawn.rank.into_iter().for_each(|rank| ranking::step_aside(shard, rank));
+    give_back(shard, drawn.sequence, dispensed);
 }
 
 /// For values that no one has seen.
@@ -174,7 +196,8 @@ pub fn give_back(shard: &mut Services, sequence: TreeId, dispensed: Dispensed) {
     let coordinator = shard.standing.coordinator().filter(|_| shard.standing.is_open());
     if let Some(coordinator) = coordinator.filter(|_| dispensed.values.count > 0) {
         let call = SequenceCall::GiveBack(dispensed.generation, dispensed.values);
-        let call = Call { transaction: 0, ticket: Ticket::NONE, sequence, call };
+        let call =
+            Call { transaction: 0, ticket: Ticket::NONE, sequence, call, rows: RowTags::new() };
         shard.send(coordinator, Message::Sequence(call));
     }
 }

@@ -19,6 +19,7 @@ use tidepool_protocol::Write;
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
+use crate::transactions::ranking::Errand;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Item, Message};
 use crate::wal::{EncodedWrites, record_bytes};
@@ -52,6 +53,9 @@ impl Transaction {
         (committing.stage, committing.timestamp) = (Stage::Forwarded, least);
         committing.sequencer = sequencer;
         let writes = EncodedWrites::of(&committing.writes);
+        if self.ranking.is_active() {
+            return self.ranking.send(shard, self.id.number, Errand::Record(writes));
+        }
         shard.send(
             sequencer,
             Message::Submission(

@@ -20,6 +20,7 @@ pub(crate) mod open;
 pub(crate) mod overdue;
 pub(crate) mod parting;
 pub(crate) mod queue;
+pub(crate) mod ranking;
 pub(crate) mod read;
 pub(crate) mod rewind;
 pub(crate) mod role;
@@ -134,6 +135,7 @@ pub struct Transaction {
     chains: following::Chains,
     early_stamp: stamping::EarlyStamp,
     early_draw: drawing::EarlyDraw,
+    ranking: ranking::Ranking,
     drawn: Option<drawn_keys::DrawnValue>,
     phase: two_phase::Phase,
     parting: parting::Parting,
@@ -164,6 +166,7 @@ impl Transaction {
             chains: Default::default(),
             early_stamp: Default::default(),
             early_draw: Default::default(),
+            ranking: Default::default(),
             drawn: None,
             phase: Default::default(),
             parting: Default::default(),
@@ -226,6 +229,9 @@ impl Transaction {
                 | Request::Commit(_)
         ) {
             self.forget_drawn_value(shard);
+        }
+        if !self.admit_in_rank(shard, &request) {
+            return;
         }
         let Some(request) = self.admit_in_chain(shard, request) else { return };
         match request {
@@ -318,10 +324,11 @@ impl Transaction {
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => {
                 if !self.chains.is_involved() {
-                    self.early_draw.ask(shard, &mut self.tickets, sequence);
+                    self.early_draw.ask(shard, &mut self.tickets, sequence, 1, Default::default());
                 }
                 self.reply(shard, Ok(Reply::Noted));
             }
+            Request::Rank(early) => self.announce_rank(shard, early),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
             Request::Assist(leader) => {
                 self.role.assist(leader);
@@ -492,11 +499,14 @@ impl Transaction {
         self.snapshots.release_all();
         self.handover.release_successors(shard, self.id.number);
         self.early_draw.waste(shard);
+        // A trace on its pages would cost others their early timestamps, and so their ranks too.
+        let locks = if self.ranking.is_active() { Locks::Unheard } else { Locks::All };
+        self.ranking.end(shard);
         self.forget_drawn_value(shard);
         (self.early_stamp, self.chains) = Default::default();
         self.release_for_principal(shard);
         for (row, location) in self.held.drain() {
-            self.parting.release(shard, self.id, row, location, Locks::All);
+            self.parting.release(shard, self.id, row, location, locks);
         }
         if self.role.writer().is_some() {
             shard.cache.forget_local_locks(self.id);

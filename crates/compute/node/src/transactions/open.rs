@@ -126,8 +126,8 @@ impl Transactions {
             return self.with(number, |transaction| transaction.let_go(shard, now));
         }
         let is_forsaken = self.is_forsaken(shard, &request);
-        let is_declined =
-            matches!(request, Request::DrawEarly(_)) && self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
+        let is_nearly_alone = self.open.len() < LEAST_OPEN_TO_DRAW_EARLY;
+        let is_declined = matches!(request, Request::DrawEarly(_)) && is_nearly_alone;
         let lender = if let Request::Scan(scan) = &request { scan.lender } else { None };
         let inherited = lender.and_then(|id| self.get_mut(id.number)).map_or(0, |lender| {
             lender.role.add_lent_operations(1);
@@ -135,6 +135,7 @@ impl Transactions {
         });
         let request = match request {
             Request::Spill { writer, writes } => self.prepare_batch(number, writer, writes),
+            Request::Rank(_) if is_nearly_alone => Request::Rank(None),
             other => other,
         };
         self.with(number, |transaction| {
@@ -282,7 +283,7 @@ impl Transactions {
         let mut is_awaited = false;
         self.with(number, |it| is_awaited = it.handle_dispensed(shard, ticket, dispensed, drawn));
         if let Some(drawn) = drawn.filter(|_| !is_awaited) {
-            drawing::give_back(shard, drawn.sequence, dispensed);
+            drawing::take_back(shard, drawn, dispensed);
         }
     }
 
@@ -412,7 +413,7 @@ impl Transactions {
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
         shard.fresh_rows.clear();
-        self.open.values_mut().for_each(|transaction| transaction.early_draw.forget());
+        self.forget_draws(true);
         self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
         self.with_each(|_| true, |it| it.enter_era(shard));
@@ -421,7 +422,8 @@ impl Transactions {
     /// For a new epoch of the same era. The old coordinator's answers no longer count.
     pub fn enter_epoch(&mut self, shard: &mut Services, joined: &[Incarnation]) {
         shard.stamps.ask_again();
-        self.open.values_mut().for_each(|transaction| transaction.early_draw.forget());
+        self.forget_draws(false);
+        self.with_each(|it| it.ranking.is_lost(), |it| it.stop_waiting_for_rank(shard));
         self.with_each(
             |it| matches!(it.work, Work::Drawing(_)),
             |transaction| {
@@ -438,6 +440,13 @@ impl Transactions {
         let era = shard.standing.view.era;
         let joined = if planted!(joiner_ignores_gates) { &[] } else { joined };
         self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
+    }
+
+    fn forget_draws(&mut self, is_new_era: bool) {
+        for transaction in self.open.values_mut() {
+            transaction.early_draw.forget();
+            transaction.ranking.enter_epoch(is_new_era);
+        }
     }
 
     /// Acknowledges the commits that closed table locks, now that every shard will look at the catalog.

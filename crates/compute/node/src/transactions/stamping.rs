@@ -7,6 +7,7 @@ use tidepool_base::{Epoch, Shortcut, Timestamp, planted};
 use tidepool_cache::Ticket;
 
 use crate::services::Services;
+use crate::transactions::ranking::Ranking;
 use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 
@@ -26,14 +27,18 @@ struct Early {
 }
 
 impl EarlyStamp {
-    pub fn ask(&mut self, shard: &mut Services, tickets: &mut Tickets) {
+    pub fn ask(&mut self, shard: &mut Services, tickets: &mut Tickets, ranking: &mut Ranking) {
         if !Shortcut::EarlyTimestamps.is_on() || !shard.stamps.early_luck.is_worth_asking() {
+            return;
+        }
+        // Its successors go at its first timestamp. If it then needs another, it may have to run again.
+        if ranking.is_active() && !shard.stamps.ranked_credit.allows_another() {
             return;
         }
         let ticket = tickets.take(1);
         let era = shard.standing.view.era;
         self.0 = Some(Early { ticket, era, timestamp: None, floor: Timestamp::ZERO });
-        shard.stamps.want_commit(tickets.owner.number, ticket);
+        ranking.want_stamp(shard, tickets.owner.number, ticket);
     }
 
     /// Takes in the floor of an answer. With none, no early timestamp will do.
@@ -66,7 +71,12 @@ impl EarlyStamp {
     }
 
     /// For a commit that holds all its locks. With `None`, a timestamp is on its way.
-    fn use_or_replace(&mut self, shard: &mut Services, number: u64) -> Option<Timestamp> {
+    fn use_or_replace(
+        &mut self,
+        shard: &mut Services,
+        number: u64,
+        ranking: &mut Ranking,
+    ) -> Option<Timestamp> {
         let era = shard.standing.view.era;
         assert!(self.0.is_none_or(|it| it.era == era), "an early timestamp outlived its era");
         match self.0 {
@@ -79,7 +89,7 @@ impl EarlyStamp {
             }
             _ => {
                 self.give_up();
-                shard.stamps.want_commit(number, Ticket::NONE);
+                ranking.want_stamp(shard, number, Ticket::NONE);
                 None
             }
         }
@@ -89,7 +99,11 @@ impl EarlyStamp {
 impl Transaction {
     /// For a commit that holds all its locks.
     pub fn stamp(&mut self, shard: &mut Services) {
-        if let Some(timestamp) = self.early_stamp.use_or_replace(shard, self.id.number) {
+        if self.ranking.is_lost() {
+            return self.lose_rank(shard);
+        }
+        let number = self.id.number;
+        if let Some(timestamp) = self.early_stamp.use_or_replace(shard, number, &mut self.ranking) {
             self.handle_commit_stamp(shard, timestamp);
         }
     }

@@ -12,6 +12,7 @@ use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
 use crate::coordinator::deadlock::Intention;
 use crate::transactions::drawn_keys::KeyCall;
+use crate::transactions::ranking::{Errand, RankedCommit, RowTags};
 use crate::wal::{EncodedWrites, TrimMarks};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -118,6 +119,18 @@ pub enum Message {
     Replay(Vec<bytes::Bytes>),
     /// See [`tidepool_protocol::Post`].
     Parcel(bytes::Bytes),
+    /// The three of `transactions/ranking.rs`. A record is answered as that of a [`Submission`] is.
+    RankedCommit(RankedCommit),
+    /// It has no timestamp if a later rank has had one.
+    RankedStamp {
+        transaction: u64,
+        ticket: Ticket,
+        stamp: Option<Timestamp>,
+    },
+    /// No one is to be held for this rank.
+    StepAside {
+        rank: u64,
+    },
 }
 
 impl Message {
@@ -145,6 +158,8 @@ impl Message {
             Message::Cache(message) => message.urgency() == Urgency::Whenever,
             Message::WantStamps { .. }
             | Message::Sequence(_)
+            | Message::RankedCommit(RankedCommit { errand: Errand::Stamp(_), .. })
+            | Message::StepAside { .. }
             | Message::DrawKey(_)
             | Message::LockDrawnKey(..)
             | Message::AwaitStamp { .. }
@@ -160,6 +175,7 @@ impl Message {
             Message::Cache(
                 CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_)
             ) | Message::Stamps { .. }
+                | Message::RankedStamp { .. }
                 | Message::Dispensed { .. }
                 | Message::KeyDrawn { .. }
                 | Message::Logged { .. }
@@ -273,6 +289,8 @@ pub struct Call {
     pub ticket: Ticket,
     pub sequence: TreeId,
     pub call: SequenceCall,
+    /// Those that it shares, if it is to get a rank.
+    pub rows: RowTags,
 }
 
 impl Call {
@@ -286,6 +304,7 @@ pub struct Drawn {
     pub sequence: TreeId,
     /// A timestamp that was issued at the moment of the draw.
     pub at: Timestamp,
+    pub rank: Option<u64>,
 }
 
 pub type Predecessors = SmallVec<[OfferId; 2]>;

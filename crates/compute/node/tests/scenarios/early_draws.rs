@@ -6,10 +6,10 @@ use tidepool_protocol::{Dispensed, LockMode, Premise, Reply, Request, SequenceCa
 
 use crate::cluster::{Cluster, commit, key, put};
 
-const SEQUENCE: TreeId = TreeId(77);
+pub const SEQUENCE: TreeId = TreeId(77);
 
 /// Row 0 exists, the next value is 1, and node 3 is busy enough to draw early.
-fn at_rest() -> Cluster {
+pub fn at_rest() -> Cluster {
     let mut cluster = Cluster::start(3, |_| {});
     cluster.commit(1, [put(0, 1)]);
     let [stocker, ..] = [3; 3].map(|node| cluster.begin(node));
@@ -20,7 +20,7 @@ fn at_rest() -> Cluster {
     cluster
 }
 
-fn call(cluster: &mut Cluster, transaction: TransactionId, call: SequenceCall) -> Dispensed {
+pub fn call(cluster: &mut Cluster, transaction: TransactionId, call: SequenceCall) -> Dispensed {
     match cluster.ask(transaction, Request::Sequence(SEQUENCE, call)) {
         Ok(Reply::Dispensed(dispensed)) => dispensed,
         other => panic!("{other:?}"),

@@ -29,6 +29,7 @@ mod lulls;
 mod old_snapshots;
 mod one_lease;
 mod queues;
+mod ranks;
 mod retirement;
 mod slow_logs;
 mod split;

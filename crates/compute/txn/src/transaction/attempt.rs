@@ -15,6 +15,7 @@ use super::guess::Guess;
 use super::habit::IncrementHabits;
 use super::inheritance::Inheritance;
 use super::premises::Premises;
+use super::ranking::RankNotes;
 use super::rehearsal::Staging;
 use super::waits::Waits;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
@@ -41,6 +42,7 @@ pub(super) struct Attempt {
     pub staging: Staging,
     pub midway: Option<Midway>,
     pub draws: Draws,
+    pub rank_notes: RankNotes,
     pub increment_habits: IncrementHabits,
     pub inheritance: Inheritance,
     steps: u32,

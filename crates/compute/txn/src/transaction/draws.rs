@@ -18,6 +18,7 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_base::{Shortcut, Timestamp, TreeId};
 
+use super::ranking::{Ranking, Trust};
 use super::{Result, Source, Transaction};
 use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
 
@@ -50,6 +51,7 @@ pub struct DrawingHabit {
     /// asked for beside the last of those ([`Request::DrawEarly`]).
     after_locks: Cell<Option<(u32, TreeId)>>,
     streaks: RefCell<SmallVec<[Streaks; 2]>>,
+    pub(super) trust: Trust,
 }
 
 /// How many values of one sequence have lately been drawn in a row.
@@ -246,7 +248,13 @@ impl Transaction {
             ..LEAST_STREAK => 1,
             _ => streak.min(MOST_VALUES_PER_DRAW),
         };
-        if self.state().leave_inserts_behind() || !self.state().attempt.premises.has_rows() {
+        let habit = self.state().attempt.draws.habit.clone();
+        let habit = habit.filter(|_| self.state().is_fit_to_rank());
+        if let Some(habit) = &habit
+            && self.share_for_draw(habit, sequence, most).await?
+        {
+            // Its premises are settled.
+        } else if self.state().leave_inserts_behind() || !self.state().attempt.premises.has_rows() {
             self.state().attempt.draws.note_draw_after_locks(sequence);
         } else {
             if most == 1 {
@@ -254,11 +262,15 @@ impl Transaction {
             }
             self.observe(Source::Rows).await?;
         }
-        let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast();
+        let is_ranked = self.state().attempt.premises.ranking != Ranking::None;
+        let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast() && !is_ranked;
         self.state().attempt.premises.chain.note_draw(is_last);
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
         match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
+                if values.count > 0 {
+                    self.state().note_drawn(habit);
+                }
                 let draws = &mut self.state().attempt.draws;
                 draws.count -= u32::from(values.count == 0);
                 draws.spare.push((Run { sequence, generation, values }, streak));
@@ -321,6 +333,7 @@ pub(super) fn may_end_streak(request: &Request) -> bool {
         | Request::ReadOwn { .. }
         | Request::Scan(_)
         | Request::DrawEarly(_)
+        | Request::Rank(_)
         | Request::Sequence(..) => false,
         Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
         _ => true,

@@ -18,6 +18,7 @@ use tidepool_base::{mark, planted};
 
 use super::attempt::Attempt;
 use super::buffer::Slot;
+use super::ranking::Ranking;
 use super::settling::Sequel;
 use super::{Result, Shared, Transaction};
 use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise};
@@ -189,6 +190,7 @@ impl Transaction {
         if !matches!(source, Source::Rows | Source::Definitions) {
             state.end_foresight();
         }
+        state.note_source_after_draw(source);
         let (attempt, has_slots) = (&state.attempt, state.attempt.premises.has_rows());
         match source {
             Source::Client => Prerequisite::None,
@@ -228,7 +230,9 @@ impl Transaction {
 
     /// Turns all premises into locks, and waits for all predecessors.
     pub(super) async fn verify(&self) -> Result<()> {
-        if self.state().attempt.staging.is_staged() {
+        let is_ranked = self.state().attempt.premises.ranking != Ranking::None;
+        if self.state().attempt.staging.is_staged() || is_ranked {
+            self.state().note_detour();
             return Err(self.fail(EngineError::Rerun));
         }
         self.lock_premises(Sequel::Unknown).await?;

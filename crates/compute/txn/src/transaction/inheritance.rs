@@ -84,6 +84,7 @@ impl Transaction {
         if Box::pin(self.keep_awaited_locks()).await.is_err() {
             return false;
         }
+        let shared = self.state().shared_rows();
         let has_forecast = {
             let state = &mut *self.state();
             if !state.attempt.premises.keeps_locks() || state.ended {
@@ -104,7 +105,14 @@ impl Transaction {
             snapshot.into_iter().for_each(|it| self.0.engine.release_snapshot(self.0.id, it));
             attempt.premises.chain.has_forecast()
         };
-        !has_forecast || self.request(Request::LeaveChains).await.is_ok()
+        let must_leave = has_forecast || shared.is_some();
+        if must_leave && self.request(Request::LeaveChains).await.is_err() {
+            return false;
+        }
+        match shared {
+            Some(rows) => Box::pin(self.take_shared_rows(rows)).await,
+            None => true,
+        }
     }
 
     /// Leaves it with just the locks that its slots have.

@@ -26,6 +26,7 @@ mod interrupt;
 mod locks;
 mod premises;
 mod queue;
+mod ranking;
 mod rehearsal;
 mod requests;
 mod reserved;

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use super::buffer::Buffer;
 use super::following::Chaining;
+use super::ranking::Ranking;
 use crate::{Premise, Reliance, SchemaPremise};
 
 /// How long it may go on working before its premises are verified. A wrong one may lead it into a loop that never ends.
@@ -18,6 +19,7 @@ pub(super) struct Premises {
     /// Whether an increment is among those, if there are any.
     has_increment: bool,
     pub chain: Chaining,
+    pub ranking: Ranking,
     schema: Option<(SchemaPremise, Instant)>,
     keeps_locks: bool,
     is_statement_early: bool,
@@ -36,12 +38,17 @@ impl Premises {
     }
 
     pub fn is_unverified(&self) -> bool {
-        self.has_rows() || self.chain.is_following()
+        self.has_rows() || self.is_ahead_of_commits()
+    }
+
+    /// Whether it has a row whose earlier writers may have yet to commit.
+    fn is_ahead_of_commits(&self) -> bool {
+        self.chain.is_following() || self.ranking != Ranking::None
     }
 
     /// Whether it has gone ahead of a lock that can't be checked afterwards, as an insert's can.
     pub fn is_ahead_of_locks(&self) -> bool {
-        self.has_increment && self.has_rows() || self.chain.is_following()
+        self.has_increment && self.has_rows() || self.is_ahead_of_commits()
     }
 
     pub fn add(&mut self, buffer: &mut Buffer, position: usize, premise: Premise) {

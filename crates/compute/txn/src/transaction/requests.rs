@@ -19,7 +19,7 @@ fn may_go_ahead(request: &Request) -> bool {
         Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_) | Request::Attach(_) => {
             true
         }
-        Request::DrawEarly(_) | Request::DiscardDraw => true,
+        Request::DrawEarly(_) | Request::DiscardDraw | Request::Rank(_) => true,
         _ => false,
     }
 }
@@ -96,6 +96,7 @@ impl Transaction {
         let Shared { engine, id, interrupt, .. } = &*self.0;
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;
+        self.keep_to_rank(&request)?;
         let is_interruptible = !matches!(
             request,
             Request::Unlock(_)

@@ -14,6 +14,8 @@ pub(super) enum Sequel {
     Unknown,
     /// A read, which may well be of a row that was incremented.
     Read,
+    /// A draw, and then only the commit: see `ranking.rs`.
+    RankedDraw,
     /// A [`Premise::Incumbent`] on each of these, which can share the request.
     Lock(SmallVec<[Wanted; 1]>),
 }
@@ -36,10 +38,12 @@ impl Transaction {
             Box::pin(self.request_raw(Request::DrawEarly(sequence))).await?;
         }
         let rest = match sequel {
-            Sequel::Lock(_) => None,
+            Sequel::Lock(_) | Sequel::RankedDraw => None,
             Sequel::Read => Some(Sequel::Read),
             Sequel::Unknown => Some(Sequel::Unknown),
         };
+        let only_tries =
+            sequel == Sequel::RankedDraw && !self.state().attempt.waits.could_outlast_wait();
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
         let mode_of = |(_, mode, premise): &KeyLock| {
@@ -51,6 +55,12 @@ impl Transaction {
         let schema_version = self.0.engine.schema_version();
         let guarded = self.state().first_guard_judged_late(&positions, &needs);
         let reply = match guarded {
+            _ if only_tries && !self.joins_crowd(&needs) => {
+                match self.request(Request::TryAcquire(needs)).await {
+                    Err(EngineError::WouldWait) => return Err(EngineError::WouldWait),
+                    reply => reply,
+                }
+            }
             None if !is_wary => self.request(Request::Acquire(needs)).await,
             Some(last) if !is_wary && rest.is_some() => {
                 Box::pin(self.acquire_through(needs, last)).await
@@ -142,7 +152,8 @@ impl State {
     fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<KeyLock>) {
         // A reservation is passed on sooner than a lock, but must become one before it is read. A
         // place in a chain is passed on sooner still.
-        let follows = self.may_follow() && sequel != Sequel::Unknown;
+        let shares = sequel == Sequel::RankedDraw;
+        let follows = self.may_follow() && sequel != Sequel::Unknown && !shares;
         let reserves = sequel != Sequel::Read && !follows;
         let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };
         let is_successor = follows
@@ -157,7 +168,7 @@ impl State {
             && self.leave_inserts_behind();
         let need_of = |&position: &usize| {
             let slot = &self.buffer.slots()[position];
-            let is_exclusive = !slot.is_deferred();
+            let is_exclusive = !slot.is_deferred() && !shares;
             let premise = match &slot.premise {
                 Some(Premise::Present) => {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);

@@ -17,6 +17,7 @@ use tidepool_base::{Shortcut, mark, planted};
 
 use super::attempt::Attempt;
 use super::buffer::Step;
+use super::ranking::Ranking;
 use super::{Isolation, Result, Source, State, Transaction};
 use crate::{
     EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, SchemaVersion, WaitPolicy,
@@ -63,6 +64,7 @@ impl Waits {
             Request::Glance(_)
             | Request::DrawEarly(_)
             | Request::DiscardDraw
+            | Request::Rank(_)
             | Request::LeaveChains
             | Request::TableLock { .. }
             | Request::Commit(_) => false,
@@ -78,6 +80,11 @@ impl Waits {
 
     pub fn note_unrepeatable(&mut self) {
         self.is_unrepeatable = true;
+    }
+
+    /// Whether it could go on assuming after a wait for a lock that it asked for now.
+    pub fn could_outlast_wait(&self) -> bool {
+        !self.is_unrepeatable && !self.is_dated && Shortcut::PremisesAfterWaits.is_on()
     }
 
     /// Whether a premise may join those about rows that it has, if it `has_rows`.
@@ -189,8 +196,10 @@ impl Transaction {
     }
 
     pub(super) fn joins_crowd(&self, needs: &[KeyLock]) -> bool {
+        let is_sharing = self.state().attempt.premises.ranking == Ranking::Sharing;
         needs.iter().any(|(row, _, premise)| {
-            matches!(premise, Premise::Successor { .. }) && self.0.engine.is_crowded(row)
+            (is_sharing || matches!(premise, Premise::Successor { .. }))
+                && self.0.engine.is_crowded(row)
         })
     }
 

@@ -13,8 +13,8 @@ pub struct History {
     pub writes: BTreeMap<i64, Write>,
     /// For each account, the transfers that were open with its lock, and when they were told so.
     pub holds: BTreeMap<i64, Vec<(i64, Time)>>,
-    /// The transfers that draw their id after they have updated their accounts.
-    pub late_draws: Vec<i64>,
+    /// The transfers that draw their id after they have updated so many of their accounts.
+    pub late_draws: BTreeMap<i64, usize>,
     /// By advisory lock.
     pub leaders: BTreeMap<i64, Leader>,
     pub sightings: Vec<Sighting>,

@@ -200,12 +200,13 @@ impl<'run> Ledger<'run> {
     fn check_draws_after_waits(&self) -> Verdict {
         let ids = BTreeMap::from_iter(self.tables["transfers"].iter().map(|row| (row[0], row[1])));
         let waits_for_rows = self.workload.increments != "deferred";
-        for request in self.history.late_draws.iter().filter(|_| waits_for_rows) {
+        for (request, &updated) in self.history.late_draws.iter().filter(|_| waits_for_rows) {
             let (Some(id), write) = (ids.get(request), &self.history.writes[request]) else {
                 continue;
             };
             let Deed::Transfer { legs, .. } = &write.deed else { unreachable!() };
-            let holds = legs.iter().filter_map(|leg| self.history.holds.get(&leg.account));
+            let holds =
+                legs[..updated].iter().filter_map(|leg| self.history.holds.get(&leg.account));
             for (holder, _) in holds.flatten().filter(|(_, since)| *since < write.began) {
                 let is_in_order = ids.get(holder).is_none_or(|earlier| earlier < id);
                 require!(is_in_order, "sequence", write.ended, "{request} drew before {holder}");

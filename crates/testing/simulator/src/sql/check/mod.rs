@@ -1,5 +1,6 @@
 //! Holds what SQL clients were told against the tables at the end. See README.md for the rules.
 
+mod draws;
 mod ledger;
 mod queue;
 
@@ -13,7 +14,7 @@ use crate::time::Time;
 
 type Tables = BTreeMap<&'static str, Rows>;
 
-pub fn check(history: &History, shape: &Shape) -> Verdict {
+pub fn check(history: &History, logs: &crate::history::History, shape: &Shape) -> Verdict {
     let workload = shape.sql.as_ref().expect("the run has SQL");
     let tables = history.audits.last().expect("every run ends with an audit");
     let is_unchanged = history.audits.iter().all(|earlier| earlier == tables);
@@ -27,6 +28,9 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
     ledger.check_sightings()?;
     ledger.check_refusals()?;
     ledger.check_sequences()?;
+    if workload.cache == 1 && workload.increments != "deferred" {
+        draws::check_order_on_rows(history, tables, logs)?;
+    }
     queue::check_none_passed_over(history)
 }
 

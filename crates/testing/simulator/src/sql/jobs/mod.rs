@@ -118,6 +118,8 @@ pub struct Workload {
     pub has_migrations: bool,
     /// Its jobs are those of `batches.rs`, which have tables of their own.
     pub has_batches: bool,
+    /// Most of its jobs are blind transfers with ordered ids.
+    pub has_ranks: bool,
     /// The last one collects the fees.
     pub accounts: usize,
     pub customers: usize,
@@ -147,6 +149,7 @@ impl Workload {
             jobs: if is_themed { Mix::of_all(random, &jobs) } else { Mix::draw(random, &jobs) },
             has_migrations: jobs.iter().any(|job| Job::MIGRATIONS.contains(job)),
             has_batches: false,
+            has_ranks: false,
             accounts: random.scaled(3..=40),
             customers: random.scaled(1..=8),
             opening_balance: random.pick(&[5, 30, 1000, 1000]),
@@ -185,6 +188,21 @@ impl Workload {
             has_migrations: false,
             increments: "committing",
             prepared_percent: 0,
+            ..self
+        }
+    }
+
+    pub fn with_ranks(self, random: &mut Random) -> Workload {
+        let mut jobs = [Style::BlindFunction, Style::BlindPipeline].map(Job::Transfer).repeat(4);
+        jobs.extend((0..random.below(4)).map(|_| random.pick(&Job::LEDGER)));
+        jobs.extend(self.has_migrations.then(|| random.pick(&Job::MIGRATIONS)));
+        Workload {
+            jobs: Mix::of_all(random, &jobs),
+            has_ranks: true,
+            cache: 1,
+            increments: "committing",
+            message_percent: random.pick(&[0, 0, 10]),
+            prepared_percent: self.prepared_percent.min(10),
             ..self
         }
     }

@@ -41,13 +41,16 @@ impl Client {
             BlindPipeline | BlindInteractive => legs.iter().map(|it| self.add_points(it)).collect(),
             ReadThenWrite => self.lock_and_compute(request, &legs).await?,
         };
-        let mut draws_late = style == BlindFunction;
+        let mut updated = if style == BlindFunction { legs.len() } else { 0 };
         if !matches!(style, Function | BlindFunction) {
-            let place = self.random.pick(&[0, statements.len()]);
+            // As in payday, the fee may come after the id.
+            let last =
+                if style == BlindPipeline && request % 2 == 0 { 2 } else { statements.len() };
+            let place = self.random.pick(&[0, last]);
             statements.insert(place, record);
-            draws_late = place > 0;
+            updated = place.min(legs.len());
         }
-        self.world.with(|world| world.sql.history.late_draws.extend(draws_late.then_some(request)));
+        self.world.with(|world| world.sql.history.late_draws.insert(request, updated));
         if leaves_message {
             // An urgent message goes in behind the head of the queue, where workers have been.
             statements.push(match self.random.percent(20) {

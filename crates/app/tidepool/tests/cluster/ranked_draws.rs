@@ -1,0 +1,143 @@
+//! A transfer that draws its id under accounts that it only shares. No client can tell that from a lock.
+
+use std::thread;
+use std::time::Duration;
+
+use tidepool_testbed::{Cluster, RawClient, rows};
+
+use crate::snapshots::{clients, run, value};
+use crate::{TIDEPOOL, words};
+
+const A_MOMENT: Duration = Duration::from_millis(300);
+const BANK: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, n int NOT NULL);
+    CREATE TABLE fees (id int PRIMARY KEY, total int NOT NULL CHECK (total >= 0));
+    CREATE TABLE entries (id bigserial PRIMARY KEY, account int, seen int, at timestamptz);
+    CREATE TABLE notes (id bigserial PRIMARY KEY, entry bigint, account int);
+    INSERT INTO accounts VALUES (1, 0), (2, 0);
+    INSERT INTO fees VALUES (1, 0);
+    CREATE FUNCTION pay(a int, sequel text) RETURNS void LANGUAGE plpgsql AS $$
+    DECLARE entry bigint;
+    BEGIN
+        UPDATE accounts SET n = n + 1 WHERE id = a;
+        entry := nextval('entries_id_seq');
+        CASE sequel
+        WHEN 'read' THEN INSERT INTO entries SELECT entry, a, n FROM accounts WHERE id = a;
+        WHEN 'clock' THEN INSERT INTO entries VALUES (entry, a, NULL, clock_timestamp());
+        ELSE INSERT INTO entries VALUES (entry, a);
+        END CASE;
+        CASE sequel
+        WHEN 'fee' THEN UPDATE fees SET total = total + 1 WHERE id = 1;
+        WHEN 'refund' THEN UPDATE fees SET total = total - 1 WHERE id = 1;
+        WHEN 'draw' THEN INSERT INTO notes (entry, account) VALUES (entry, a);
+        WHEN 'undo' THEN
+            BEGIN
+                UPDATE fees SET total = total + 1 WHERE id = 1;
+                RAISE 'undone';
+            EXCEPTION WHEN raise_exception THEN
+            END;
+        ELSE
+        END CASE;
+    END $$";
+
+fn bank(shortcuts: &str) -> Cluster {
+    let shortcuts = [("TIDEPOOL_SHORTCUTS", &*format!("ranked_draws=on,{shortcuts}"))];
+    let cluster = Cluster::start_in(&shortcuts, TIDEPOOL, &words("--nodes 3 --threads 1"));
+    cluster.connect(0).batch_execute(BANK).unwrap();
+    cluster
+}
+
+fn start_paying(client: &mut RawClient, sequel: &str) {
+    client.query(&format!("SELECT pay(1, '{sequel}')")).send();
+}
+
+#[test]
+fn ids_and_times_keep_the_order_of_a_rows_writers() {
+    // That switch makes them all try to rank, whatever has come of it before.
+    let cluster = bank("seem_busy=on");
+    let sequels = ["", "", "", "fee", "fee", "fee", "read", "clock", "draw", "undo"];
+    let sightings = thread::scope(|threads| {
+        let payers = Vec::from_iter((0..20_u16).map(|number| {
+            let mut client = cluster.connect(number % 3);
+            let sql =
+                format!("SELECT pay({}, '{}')", 1 + number / 10, sequels[number as usize % 10]);
+            threads.spawn(move || (0..40).for_each(|_| client.batch_execute(&sql).unwrap()))
+        }));
+        let (mut reader, mut sightings) = (cluster.connect(1), Vec::new());
+        let look = "SELECT format('(%s, %s, %s)', account, count(*), max(id)) FROM entries GROUP BY account";
+        while payers.iter().any(|payer| !payer.is_finished()) {
+            sightings.extend(rows(&mut reader, look));
+        }
+        sightings.extend(rows(&mut reader, look));
+        sightings.dedup();
+        sightings
+    });
+    let client = &mut cluster.connect(0);
+    let placed = "SELECT *, row_number() OVER w AS place, max(at) OVER w AS latest FROM entries
+        WINDOW w AS (PARTITION BY account ORDER BY id)";
+    let checks = format!(
+        "WITH placed AS ({placed}) SELECT count(*), count(*) FILTER (WHERE seen <> place OR at < latest),
+            (SELECT count(*) FROM notes a JOIN notes b USING (account) WHERE a.id < b.id AND a.entry > b.entry),
+            (SELECT count(*) FROM (VALUES {}) seen (account, count, id) JOIN placed USING (account, id) WHERE count <> place),
+            (SELECT total FROM fees)
+        FROM placed",
+        sightings.join(", ")
+    );
+    assert_eq!(rows(client, &checks), ["800|0|0|0|240"]);
+    assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
+}
+
+#[test]
+fn only_a_statement_that_goes_straight_to_its_commit_comes_to_rank() {
+    let cluster = bank("");
+    let client = &mut cluster.connect(0);
+    let mut ranked_draws_of = |sequel: &str| {
+        let before = cluster.metric("tidepool_ranked_draws_total");
+        let pay = client.prepare(&format!("SELECT pay(1, '{sequel}')")).unwrap();
+        (0..30).for_each(|_| _ = client.execute(&pay, &[]).unwrap());
+        cluster.metric("tidepool_ranked_draws_total") - before
+    };
+    assert!(ranked_draws_of("fee") > 10.0);
+    assert_eq!(["clock", "draw"].map(&mut ranked_draws_of), [0.0; 2]);
+    // Under a lock this one needs no request, so it finds out only by trying.
+    assert!(ranked_draws_of("read") <= 1.0);
+}
+
+#[test]
+fn a_second_run_leaves_no_gap_and_keeps_its_place_in_the_queue() {
+    let cluster = bank("seem_busy=on");
+    let [mut holder, mut payer, mut next] = clients(&cluster);
+    for (sequel, outcome) in
+        [("read", "SELECT 1"), ("clock", "SELECT 1"), ("refund", "ERROR 23514")]
+    {
+        run(&mut holder, "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE");
+        start_paying(&mut payer, sequel);
+        assert!(payer.is_silent_for(A_MOMENT));
+        next.query("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE").send();
+        assert!(next.is_silent_for(A_MOMENT));
+        run(&mut holder, "COMMIT");
+        assert_eq!(payer.lines().last().unwrap(), outcome);
+        next.lines();
+        run(&mut next, "COMMIT");
+    }
+    let before = value(&mut payer, "SELECT nextval('entries_id_seq')");
+    for sequel in ["read", "clock", "draw", "undo"] {
+        run(&mut payer, &format!("SELECT pay(1, '{sequel}')"));
+    }
+    assert_eq!(value(&mut payer, &format!("SELECT max(id) - {before} FROM entries")), "4");
+    assert!(cluster.metric("tidepool_ranked_draws_total") >= 7.0);
+}
+
+#[test]
+fn one_that_is_overtaken_while_it_waits_for_a_later_row_draws_again() {
+    let cluster = bank("seem_busy=on");
+    let [mut holder, mut first, mut second] = clients(&cluster);
+    run(&mut holder, "BEGIN; SELECT FROM fees FOR UPDATE");
+    start_paying(&mut first, "fee");
+    assert!(first.is_silent_for(A_MOMENT));
+    run(&mut second, "SELECT pay(1, '')");
+    run(&mut holder, "COMMIT");
+    assert_eq!(first.lines().last().unwrap(), "SELECT 1");
+    assert_eq!(value(&mut first, "SELECT currval('entries_id_seq') = max(id) FROM entries"), "t");
+    assert_eq!(cluster.metric("tidepool_lost_ranks_total"), 1.0);
+}

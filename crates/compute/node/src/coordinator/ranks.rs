@@ -1,0 +1,202 @@
+//! The order in which the sharers of a row have drawn their ids, and so must commit.
+//!
+//! A draw that names rows gets the next *rank* (`transactions/ranking.rs`).
+//!
+//! **Invariant.** No rank is stamped after a later one that names one of its rows.
+//!
+//! [`Ranks::stamp`] alone keeps that, by refusing. The rest only makes refusals rare: a commit is *held* until each earlier rank on
+//! its rows has come for its stamp, has stepped aside, or is overdue. Holds point only backwards, and a transaction steps aside before
+//! it waits for a lock. So no hold is part of a deadlock.
+//!
+//! Rows are known only by their tags. Two that share one are ordered as one row, which is more than is needed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tidepool_base::{Moment, mark, planted};
+
+use crate::transactions::ranking::{Rank, RowTag};
+
+/// `T` is what a commit asks for.
+pub struct Ranks<T> {
+    /// By tag. Empty until the first draw.
+    rows: Vec<Newest>,
+    /// From the oldest that has not passed.
+    drawers: VecDeque<Drawer<T>>,
+    /// The number of the first of those.
+    first: u64,
+    /// Those that have passed, each after its predecessors.
+    due: VecDeque<T>,
+}
+
+/// The numbers of a row's ranks, or zero.
+#[derive(Clone, Copy, Default)]
+struct Newest {
+    drawn: u64,
+    stamped: u64,
+}
+
+struct Drawer<T> {
+    since: Moment,
+    /// How many of those straight before it have yet to pass.
+    predecessors: u32,
+    successors: SmallVec<[u64; 2]>,
+    stage: Stage<T>,
+}
+
+enum Stage<T> {
+    Running,
+    /// With nothing if it has stepped aside. Its successors still wait for its predecessors.
+    Held(Option<Box<T>>),
+    Passed,
+}
+
+impl<T> Default for Ranks<T> {
+    fn default() -> Ranks<T> {
+        Ranks { rows: Vec::new(), drawers: VecDeque::new(), first: 1, due: VecDeque::new() }
+    }
+}
+
+impl<T> Ranks<T> {
+    /// Returns the number of the new rank.
+    pub fn draw(&mut self, rows: &[RowTag], now: Moment) -> u64 {
+        self.rows.resize(RowTag::COUNT, Newest::default());
+        let (number, mut predecessors) = (self.first + self.drawers.len() as u64, 0);
+        for row in rows {
+            let before = std::mem::replace(&mut self.rows[row.index()].drawn, number);
+            if let Some(before) = self.unpassed(before) {
+                before.successors.push(number);
+                predecessors += 1;
+            }
+        }
+        let (successors, stage) = (SmallVec::new(), Stage::Running);
+        self.drawers.push_back(Drawer { since: now, predecessors, successors, stage });
+        number
+    }
+
+    /// A commit has come, or with `None` its transaction steps aside. This replaces whatever is held for the rank.
+    pub fn arrive(&mut self, number: u64, commit: Option<T>) {
+        match self.unpassed(number) {
+            Some(drawer) if drawer.predecessors > 0 => {
+                mark!(ranked_commit_is_held, commit.is_some());
+                drawer.stage = Stage::Held(commit.map(Box::new));
+            }
+            Some(_) => {
+                self.due.extend(commit);
+                self.pass(number);
+            }
+            None => self.due.extend(commit),
+        }
+    }
+
+    /// Stops waiting for those that drew longer ago.
+    pub fn give_up_after(&mut self, limit: Duration, now: Moment) {
+        while self.drawers.front().is_some_and(|it| now - it.since > limit) {
+            mark!(rank_is_overdue);
+            self.pass(self.first);
+        }
+    }
+
+    /// The next commit that need wait no longer.
+    pub fn take_due(&mut self) -> Option<T> {
+        self.due.pop_front()
+    }
+
+    /// For the end of the epoch.
+    pub fn take_held(&mut self) -> impl Iterator<Item = T> {
+        self.drawers.iter_mut().filter_map(|it| match &mut it.stage {
+            Stage::Held(commit) => commit.take().map(|it| *it),
+            _ => None,
+        })
+    }
+
+    /// Says whether the rank may have the next timestamp, and notes that it has. It may have several.
+    pub fn stamp(&mut self, Rank { number, rows }: &Rank) -> bool {
+        let is_overtaken = rows.iter().any(|row| self.rows[row.index()].stamped > *number);
+        if is_overtaken && !planted!(sql_overtaken_rank_is_stamped) {
+            mark!(rank_is_overtaken);
+            return false;
+        }
+        rows.iter().for_each(|row| self.rows[row.index()].stamped = *number);
+        true
+    }
+
+    fn unpassed(&mut self, number: u64) -> Option<&mut Drawer<T>> {
+        let drawer = self.drawers.get_mut(number.checked_sub(self.first)? as usize)?;
+        (!matches!(drawer.stage, Stage::Passed)).then_some(drawer)
+    }
+
+    /// Lets a rank pass, and then all that were held only for it.
+    fn pass(&mut self, number: u64) {
+        let mut passing = SmallVec::<[u64; 8]>::from_elem(number, 1);
+        while let Some(number) = passing.pop() {
+            let drawer = self.unpassed(number).expect("it passes once");
+            drawer.stage = Stage::Passed;
+            for number in std::mem::take(&mut drawer.successors) {
+                let Some(successor) = self.unpassed(number) else { continue };
+                successor.predecessors -= 1;
+                if let (0, Stage::Held(commit)) = (successor.predecessors, &mut successor.stage) {
+                    let commit = commit.take();
+                    self.due.extend(commit.map(|it| *it));
+                    passing.push(number);
+                }
+            }
+        }
+        while self.drawers.pop_front_if(|it| matches!(it.stage, Stage::Passed)).is_some() {
+            self.first += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::{Key, TreeId};
+    use tidepool_protocol::RowKey;
+
+    use super::*;
+
+    fn draw(ranks: &mut Ranks<u64>, rows: &[i64], millis: u64) -> Rank {
+        let tag = |&row| RowTag::of(&RowKey { tree: TreeId(2000), key: Key::of_integer(row) });
+        let rows: SmallVec<_> = rows.iter().map(tag).collect();
+        Rank { number: ranks.draw(&rows, Moment::ZERO + Duration::from_millis(millis)), rows }
+    }
+
+    fn commit(ranks: &mut Ranks<u64>, rank: &Rank) -> Vec<u64> {
+        ranks.arrive(rank.number, Some(rank.number));
+        Vec::from_iter(std::iter::from_fn(|| ranks.take_due()))
+    }
+
+    #[test]
+    fn a_commit_waits_only_for_the_earlier_drawers_of_its_rows() {
+        let ranks = &mut Ranks::default();
+        let all = [&[1, 2][..], &[2, 3, 3], &[4], &[3, 1]].map(|rows| draw(ranks, rows, 0));
+        assert_eq!(commit(ranks, &all[3]), []);
+        assert_eq!(commit(ranks, &all[2]), [3]);
+        assert_eq!(commit(ranks, &all[1]), []);
+        assert_eq!(commit(ranks, &all[0]), [1, 2, 4]);
+        assert!(ranks.drawers.is_empty());
+    }
+
+    #[test]
+    fn one_that_steps_aside_lets_no_one_past_its_predecessor_and_is_refused_once_overtaken() {
+        let ranks = &mut Ranks::default();
+        let [first, second, third] = [(); 3].map(|()| draw(ranks, &[1], 0));
+        ranks.arrive(second.number, None);
+        assert_eq!(commit(ranks, &third), []);
+        assert_eq!(commit(ranks, &first), [1, 3]);
+        assert!(ranks.stamp(&first) && ranks.stamp(&first) && ranks.stamp(&third));
+        assert_eq!(commit(ranks, &second), [2]);
+        assert!(!ranks.stamp(&second) && !ranks.stamp(&first));
+    }
+
+    #[test]
+    fn no_one_waits_for_one_that_is_overdue() {
+        let ranks = &mut Ranks::default();
+        let [_, slow, quick] = [0, 20, 30].map(|millis| draw(ranks, &[1], millis));
+        assert_eq!(commit(ranks, &quick), []);
+        ranks.give_up_after(Duration::from_millis(20), Moment::ZERO + Duration::from_millis(30));
+        assert_eq!(ranks.take_due(), None);
+        assert_eq!(commit(ranks, &slow), [2, 3]);
+    }
+}

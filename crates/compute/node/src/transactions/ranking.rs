@@ -1,0 +1,251 @@
+//! Drawing an id under rows that the transaction only shares. `README.md` has the argument.
+//!
+//! ```text
+//! reserve the rows, and draw -> claim the rest, and take a timestamp in rank -> append
+//! ```
+//!
+//! **Invariant.** A transaction that has drawn under shared rows commits only with a timestamp that the coordinator has given its
+//! *rank* (`coordinator/ranks.rs`), in the epoch of that draw. Others' commits are held for it, so it steps aside before it waits for a lock.
+//! It has shown its client nothing, so if it loses its rank it runs again.
+
+use std::hash::{BuildHasher, BuildHasherDefault};
+
+use rustc_hash::FxHasher;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidepool_base::{Timestamp, TreeId, mark, planted};
+use tidepool_cache::Ticket;
+use tidepool_protocol::{EngineError, KeyLock, Premise, Reply, Request, RowKey, SequenceCall};
+
+use crate::services::Services;
+use crate::transactions::commit::Stage;
+use crate::transactions::{Transaction, Work};
+use crate::transport::message::Message;
+use crate::wal::EncodedWrites;
+
+/// A hash of a row's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowTag([u8; 2]);
+
+pub type RowTags = SmallVec<[RowTag; 4]>;
+
+impl RowTag {
+    pub const COUNT: usize = 1 << u16::BITS;
+
+    pub fn of(row: &RowKey) -> RowTag {
+        let hash = BuildHasherDefault::<FxHasher>::new().hash_one(row);
+        RowTag((hash as u16).to_le_bytes())
+    }
+
+    pub fn index(self) -> usize {
+        u16::from_le_bytes(self.0).into()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rank {
+    pub number: u64,
+    pub rows: RowTags,
+}
+
+/// To the coordinator.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RankedCommit {
+    pub transaction: u64,
+    pub rank: Rank,
+    pub errand: Errand,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Errand {
+    /// With the ticket of an early timestamp, or none.
+    Stamp(Ticket),
+    /// See `forwarding.rs`.
+    Record(EncodedWrites),
+}
+
+#[derive(Default)]
+pub enum Ranking {
+    #[default]
+    None,
+    /// Its next request reserves the rows, and may make this draw beside that.
+    Announced(Option<(TreeId, u64)>),
+    Sharing(RowTags),
+    Ranked {
+        rank: Rank,
+        /// It has neither come for its timestamp nor stepped aside.
+        is_awaited: bool,
+    },
+    /// It can't commit.
+    Lost,
+}
+
+impl Ranking {
+    pub fn is_active(&self) -> bool {
+        !matches!(self, Ranking::None)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Ranking::Lost)
+    }
+
+    /// Whether others may be held for it, so that it must try a lock before it waits.
+    pub fn may_be_awaited(&self) -> bool {
+        matches!(self, Ranking::Sharing(_) | Ranking::Ranked { is_awaited: true, .. })
+    }
+
+    /// Whether this is one of the reservations that its draw will name.
+    pub fn covers(&self, premise: &Premise) -> bool {
+        matches!(self, Ranking::Sharing(_)) && is_shared(premise)
+    }
+
+    /// Those that its next draw names.
+    pub fn rows(&self) -> RowTags {
+        match self {
+            Ranking::Sharing(rows) => rows.clone(),
+            _ => RowTags::new(),
+        }
+    }
+
+    /// For a draw that SQL is about to see.
+    pub fn note_draw(&mut self, number: Option<u64>) {
+        if let (Ranking::Sharing(rows), Some(number)) = (&mut *self, number) {
+            let rank = Rank { number, rows: std::mem::take(rows) };
+            *self = Ranking::Ranked { rank, is_awaited: true };
+        }
+    }
+
+    /// It keeps its rank unless a later one is stamped meanwhile.
+    pub fn step_aside(&mut self, shard: &mut Services) {
+        if let Ranking::Ranked { rank, is_awaited: is_awaited @ true } = self {
+            mark!(rank_steps_aside);
+            *is_awaited = false;
+            step_aside(shard, rank.number);
+        }
+    }
+
+    /// For a transaction that ends, or goes on with none of what it has drawn.
+    pub fn end(&mut self, shard: &mut Services) {
+        self.step_aside(shard);
+        *self = Ranking::None;
+    }
+
+    /// For a commit's timestamp, whether or not it has a rank.
+    pub fn want_stamp(&mut self, shard: &mut Services, transaction: u64, ticket: Ticket) {
+        match self {
+            Ranking::None => shard.stamps.want_commit(transaction, ticket),
+            _ => self.send(shard, transaction, Errand::Stamp(ticket)),
+        }
+    }
+
+    pub fn send(&mut self, shard: &mut Services, transaction: u64, errand: Errand) {
+        let Ranking::Ranked { rank, is_awaited } = self else { unreachable!("it has no rank") };
+        *is_awaited = false;
+        let coordinator = shard.standing.coordinator().expect("it gave the rank");
+        let commit = RankedCommit { transaction, rank: rank.clone(), errand };
+        shard.send(coordinator, Message::RankedCommit(commit));
+    }
+
+    /// The next coordinator knows of no rank. After an eviction, no owner knows which reservations were ranked either.
+    pub fn enter_epoch(&mut self, is_new_era: bool) {
+        match self {
+            Ranking::None | Ranking::Announced(_) => {}
+            Ranking::Sharing(_) if !is_new_era => {}
+            _ if planted!(sql_rank_outlives_epoch) => *self = Ranking::None,
+            _ => {
+                mark!(rank_meets_new_epoch);
+                *self = Ranking::Lost;
+            }
+        }
+    }
+}
+
+fn is_shared(premise: &Premise) -> bool {
+    matches!(premise, Premise::Allows { is_exclusive: false, .. })
+}
+
+/// Also for a rank whose values no one has seen.
+pub fn step_aside(shard: &mut Services, rank: u64) {
+    if let Some(coordinator) = shard.standing.coordinator() {
+        shard.send(coordinator, Message::StepAside { rank });
+    }
+}
+
+impl Transaction {
+    pub fn announce_rank(&mut self, shard: &mut Services, early: Option<(TreeId, u64)>) {
+        if self.chains.is_involved() || self.role.principal().is_some() {
+            return self.reply(shard, Ok(Reply::Refused));
+        }
+        self.ranking = Ranking::Announced(early);
+        self.reply(shard, Ok(Reply::Noted));
+    }
+
+    /// Comes before each request, and says whether that may start.
+    pub fn admit_in_rank(&mut self, shard: &mut Services, request: &Request) -> bool {
+        match (&self.ranking, request) {
+            (Ranking::None, _)
+            | (Ranking::Sharing(_), Request::Sequence(_, SequenceCall::Draw(_)))
+            | (Ranking::Ranked { .. }, Request::Commit(_)) => {}
+            (&Ranking::Announced(early), Request::Acquire(locks) | Request::TryAcquire(locks)) => {
+                self.start_sharing(shard, locks, early)
+            }
+            (_, Request::LeaveChains) => self.ranking.end(shard),
+            _ => {
+                self.lose_rank(shard);
+                return false;
+            }
+        }
+        true
+    }
+
+    fn start_sharing(
+        &mut self,
+        shard: &mut Services,
+        locks: &[KeyLock],
+        early: Option<(TreeId, u64)>,
+    ) {
+        let shared = locks.iter().filter(|(.., premise)| is_shared(premise));
+        let named = if planted!(sql_rank_names_one_row) { 1 } else { usize::MAX };
+        self.ranking = Ranking::Sharing(shared.take(named).map(|it| RowTag::of(&it.0)).collect());
+        if let Some((sequence, most)) = early {
+            self.early_draw.ask(shard, &mut self.tickets, sequence, most, self.ranking.rows());
+        }
+    }
+
+    /// With `None`, a later rank has been stamped.
+    pub fn handle_ranked_stamp(
+        &mut self,
+        shard: &mut Services,
+        ticket: Ticket,
+        stamp: Option<Timestamp>,
+    ) {
+        // The commit may have been turned down since, and its transaction be in a second run.
+        if !matches!(self.ranking, Ranking::Ranked { .. }) {
+            return;
+        }
+        match stamp {
+            Some(stamp) => {
+                shard.stamps.note_issued(stamp);
+                self.handle_stamp(shard, ticket, stamp)
+            }
+            None => {
+                shard.stamps.ranked_credit.note_waste();
+                self.ranking = Ranking::Lost;
+                self.stop_waiting_for_rank(shard);
+            }
+        }
+    }
+
+    /// For one whose rank is lost. If it waits for a lock it goes on doing so, since a second run would too.
+    pub fn stop_waiting_for_rank(&mut self, shard: &mut Services) {
+        self.early_stamp.give_up();
+        if matches!(&self.work, Work::Committing(it) if it.stage == Stage::Stamping) {
+            self.lose_rank(shard);
+        }
+    }
+
+    pub fn lose_rank(&mut self, shard: &mut Services) {
+        shard.metrics.lost_ranks += 1;
+        self.fail(shard, EngineError::Cascade);
+    }
+}

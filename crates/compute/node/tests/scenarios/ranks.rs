@@ -1,0 +1,137 @@
+//! Transactions that share a row and draw ids under it commit in the order of those ids.
+
+use tidepool_base::{Change, Edit, Increment, TransactionId};
+use tidepool_protocol::{
+    EngineError, LockMode, Premise, Reply, Request, SequenceCall, WaitPolicy, Write,
+};
+
+use crate::cluster::{Cluster, commit, key, lock, put};
+use crate::early_draws::{SEQUENCE, at_rest, call};
+
+const ACCOUNT: u32 = 0;
+
+fn one_more() -> Increment {
+    Increment { edits: [Edit::Add { column: 0, amount: 1.into() }].into(), guards: Vec::new() }
+}
+
+fn share(cluster: &mut Cluster, node: u32) -> TransactionId {
+    let payment = cluster.begin(node);
+    assert_eq!(cluster.ask(payment, Request::Rank(Some((SEQUENCE, 1)))), Ok(Reply::Noted));
+    let share = (key(ACCOUNT), LockMode::NoKeyUpdate, Premise::escrow(one_more()));
+    cluster.submit(payment, Request::Acquire(vec![share]));
+    payment
+}
+
+/// Returns its id too.
+fn finish_drawing(cluster: &mut Cluster, payment: TransactionId) -> (TransactionId, u32) {
+    assert!(matches!(cluster.answer(payment), Ok(Reply::Locked(_))));
+    (payment, call(cluster, payment, SequenceCall::Draw(1)).values.next as u32)
+}
+
+fn draw(cluster: &mut Cluster, node: u32) -> (TransactionId, u32) {
+    let payment = share(cluster, node);
+    finish_drawing(cluster, payment)
+}
+
+fn start_commit(cluster: &mut Cluster, (payment, id): (TransactionId, u32)) {
+    let (row, change) = (key(ACCOUNT), Change::Edit(one_more().edits));
+    cluster.submit(payment, commit([Write { row, change, claim: Premise::Held }, put(id, 0)]));
+}
+
+fn is_silent(cluster: &mut Cluster, transaction: TransactionId) -> bool {
+    (0..20).for_each(|_| cluster.step());
+    let now = cluster.now;
+    cluster.node(transaction.node.0).take_reply(now, transaction).is_none()
+}
+
+#[test]
+fn a_later_drawer_is_held_until_the_earlier_commits_or_ends() {
+    for commits in [true, false] {
+        let cluster = &mut at_rest();
+        let (first, second) = (draw(cluster, 2), draw(cluster, 3));
+        start_commit(cluster, second);
+        assert!(is_silent(cluster, second.0));
+        match commits {
+            true => start_commit(cluster, first),
+            false => cluster.end(first.0),
+        }
+        let since = cluster.steps;
+        assert_eq!(cluster.answer(second.0), Ok(Reply::Committed));
+        assert!(cluster.steps - since < 10, "it was held until the first was overdue");
+        assert_eq!(cluster.read_latest(1, ACCOUNT), Some(2 + i64::from(commits)));
+        assert_eq!(cluster.count(|it| it.lost_ranks), 0);
+    }
+}
+
+#[test]
+fn one_that_is_overdue_is_overtaken_and_must_run_again() {
+    let cluster = &mut at_rest();
+    let (slow, quick) = (draw(cluster, 2), draw(cluster, 3));
+    start_commit(cluster, quick);
+    assert_eq!(cluster.answer(quick.0), Ok(Reply::Committed));
+    start_commit(cluster, slow);
+    assert_eq!(cluster.answer(slow.0), Err(EngineError::Cascade));
+    cluster.rest();
+    assert!(!cluster.has_locks());
+}
+
+#[test]
+fn one_that_waits_for_a_lock_holds_no_one_up_and_keeps_its_rank_unless_overtaken() {
+    for is_overtaken in [true, false] {
+        let cluster = &mut at_rest();
+        let (waiter, other) = (draw(cluster, 2), draw(cluster, 3));
+        let holder = cluster.begin(1);
+        assert!(cluster.ask(holder, lock(waiter.1, LockMode::Update, WaitPolicy::Wait)).is_ok());
+        start_commit(cluster, waiter);
+        assert!(is_silent(cluster, waiter.0));
+        if is_overtaken {
+            start_commit(cluster, other);
+            let since = cluster.steps;
+            assert_eq!(cluster.answer(other.0), Ok(Reply::Committed));
+            assert!(cluster.steps - since < 10, "it was held for one that waits");
+        }
+        cluster.end(holder);
+        let expected = if is_overtaken { Err(EngineError::Cascade) } else { Ok(Reply::Committed) };
+        assert_eq!(cluster.answer(waiter.0), expected);
+    }
+}
+
+#[test]
+fn a_sharer_that_has_waited_for_a_holder_draws_after_it() {
+    let cluster = &mut at_rest();
+    let holder = cluster.begin(2);
+    assert!(cluster.ask(holder, lock(ACCOUNT, LockMode::NoKeyUpdate, WaitPolicy::Wait)).is_ok());
+    let payment = share(cluster, 3);
+    assert!(is_silent(cluster, payment));
+    let holders_id = call(cluster, holder, SequenceCall::Draw(1)).values.next as u32;
+    cluster.end(holder);
+    assert_eq!((holders_id, finish_drawing(cluster, payment).1), (1, 2));
+}
+
+#[test]
+fn an_increment_that_has_no_rank_waits_for_those_that_have() {
+    let cluster = &mut at_rest();
+    let (payment, deposit) = (draw(cluster, 2), cluster.begin(3));
+    let (change, claim) = (Change::Edit(one_more().edits), Premise::escrow(one_more()));
+    cluster.submit(deposit, commit([Write { row: key(ACCOUNT), change, claim }]));
+    assert!(is_silent(cluster, deposit));
+    start_commit(cluster, payment);
+    assert_eq!(cluster.answer(deposit), Ok(Reply::Committed));
+}
+
+#[test]
+fn ranks_end_with_their_epoch() {
+    for coordinator_dies in [true, false] {
+        let cluster = &mut at_rest();
+        let (first, held) = (draw(cluster, 2), draw(cluster, 3));
+        start_commit(cluster, held);
+        assert!(is_silent(cluster, held.0));
+        cluster.replace(if coordinator_dies { &[1] } else { &[] }, [4]);
+        start_commit(cluster, first);
+        for (payment, _) in [first, held] {
+            assert_eq!(cluster.answer(payment), Err(EngineError::Cascade));
+        }
+        cluster.rest();
+        assert!(!cluster.has_locks());
+    }
+}

@@ -1,0 +1,174 @@
+//! Drawing an ordered value without locking the rows that the transaction has added to.
+//!
+//! It shares those rows in escrow instead, and the engine commits their sharers in the order of their draws ([`Request::Rank`]).
+//! That is all that the locks were for, as long as it learns nothing more.
+//!
+//! **Invariant.** From its reservations on, the attempt is unverified, and only its commit can verify it. If it first wants to read, lock, draw,
+//! take the time or answer its client, it runs again with ordinary locks. So it ranks only where others like it have lately gone
+//! straight from their draw to their commit.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tidepool_base::{Shortcut, TreeId, mark, planted};
+
+use super::buffer::Slot;
+use super::draws::DrawingHabit;
+use super::settling::Sequel;
+use super::{Result, Source, State, Transaction};
+use crate::{EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy};
+
+/// Goes up by one for each transaction that has gone straight from its draw to its commit, or would have.
+#[derive(Debug, Default)]
+pub(super) struct Trust(Cell<i16>);
+
+impl Trust {
+    const NEEDED: i16 = 4;
+    const LIMIT: i16 = 512;
+    /// For one that has locked its rows, and then gone on to something else.
+    const COST_OF_DETOUR: i16 = 32;
+    /// For one that has had to run again.
+    const COST_OF_RERUN: i16 = 128;
+
+    fn add(&self, more: i16) {
+        self.0.update(|trust| (trust + more).clamp(-Trust::LIMIT, Trust::LIMIT));
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Ranking {
+    #[default]
+    None,
+    Sharing,
+    Drawn,
+}
+
+/// What an attempt knows of ranks even after it has dropped its premises.
+#[derive(Default)]
+pub(super) struct RankNotes {
+    /// From a draw that is ranked, or could have been, until it does anything else.
+    watched: Option<Rc<DrawingHabit>>,
+    has_shared: bool,
+}
+
+impl State {
+    /// Whether a draw that came now could be ranked.
+    pub(super) fn is_fit_to_rank(&self) -> bool {
+        let (attempt, slots) = (&self.attempt, self.buffer.slots());
+        let adds = |&it: &usize| matches!(slots[it].premise, Some(Premise::Allows { .. }));
+        // A row that it holds may be hot, and only a chain passes such a row on.
+        let holds_row = |slot: &Slot| {
+            slot.mode > Some(LockMode::KeyShare)
+                && slot.committed().is_none_or(|it| it.row.is_some())
+        };
+        attempt.premises.rows().iter().any(adds)
+            && Shortcut::RankedDraws.is_on()
+            && self.may_lock_out_of_order()
+            && attempt.midway.is_none()
+            && !attempt.staging.is_staged()
+            && !attempt.premises.chain.is_involved()
+            && attempt.premises.ranking == Ranking::None
+            && !attempt.waits.has_assumed()
+            && !self.escrow.has_reserved()
+            && !self.escrow.has_deferred()
+            && !self.is_wary()
+            && !slots.iter().any(holds_row)
+    }
+
+    /// For a draw that has brought values. `habit` is there if the attempt was fit to rank.
+    pub(super) fn note_drawn(&mut self, habit: Option<Rc<DrawingHabit>>) {
+        if self.attempt.premises.ranking == Ranking::Sharing {
+            mark!(draw_is_ranked);
+            self.attempt.premises.ranking = Ranking::Drawn;
+        }
+        self.attempt.rank_notes.watched = habit;
+    }
+
+    #[inline]
+    pub(super) fn note_source_after_draw(&mut self, source: Source) {
+        if !matches!(source, Source::Client | Source::Definitions | Source::Rows) {
+            self.note_detour();
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_detour(&mut self) {
+        if let Some(habit) = self.attempt.rank_notes.watched.take() {
+            habit.trust.add(match self.attempt.premises.ranking {
+                Ranking::None => -Trust::COST_OF_DETOUR,
+                _ => -Trust::COST_OF_RERUN,
+            });
+        }
+    }
+
+    /// The rows that a second run would have to share, if it kept this one's locks.
+    pub(super) fn shared_rows(&self) -> Option<Vec<RowKey>> {
+        let is_reserved = |slot: &&Slot| slot.is_increment() && slot.premise.is_none();
+        let reserved = self.buffer.slots().iter().filter(is_reserved);
+        self.attempt.rank_notes.has_shared.then(|| reserved.map(|it| it.row.clone()).collect())
+    }
+}
+
+impl Transaction {
+    /// Settles the premises for a draw of `most` values, by sharing the rows. Says whether it has.
+    pub(super) async fn share_for_draw(
+        &self,
+        habit: &DrawingHabit,
+        sequence: TreeId,
+        most: u64,
+    ) -> Result<bool> {
+        let is_pretended = Shortcut::SeemBusy.is_on() || Shortcut::SeemCrowded.is_on();
+        let is_trusted = habit.trust.0.get() >= Trust::NEEDED || is_pretended;
+        if !is_trusted
+            || self.request_raw(Request::Rank(Some((sequence, most)))).await? != Reply::Noted
+        {
+            return Ok(false);
+        }
+        let mark_sharing = |is_sharing| {
+            let attempt = &mut self.state().attempt;
+            attempt.premises.ranking = if is_sharing { Ranking::Sharing } else { Ranking::None };
+            attempt.rank_notes.has_shared = is_sharing;
+        };
+        mark_sharing(true);
+        match self.lock_assumed(Sequel::RankedDraw).await {
+            Ok(true) => {}
+            Ok(false) => return Err(self.fail(EngineError::Rerun)),
+            Err(EngineError::WouldWait) => {
+                mark!(busy_row_is_locked_for_a_draw);
+                mark_sharing(false);
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        }
+        // If it has waited, a second run must go on from there.
+        let State { attempt, buffer, .. } = &mut *self.state();
+        attempt.waits.note_first_premise(buffer.now());
+        Ok(true)
+    }
+
+    /// Comes before each request.
+    #[inline]
+    pub(super) fn keep_to_rank(&self, request: &Request) -> Result<()> {
+        let state = &mut *self.state();
+        if matches!(request, Request::Commit(commit) if commit.two_phase.is_none()) {
+            state.attempt.rank_notes.watched.take().inspect(|habit| habit.trust.add(1));
+            return Ok(());
+        }
+        state.note_detour();
+        if state.attempt.premises.ranking == Ranking::Drawn {
+            mark!(ranked_attempt_goes_on);
+            return Err(*state.failure.get_or_insert(EngineError::Rerun));
+        }
+        Ok(())
+    }
+
+    /// For a second run that is to keep the locks of the first. Two that each waited for the other's share would be a deadlock
+    /// that the program has not made, so it keeps them only if it can have the rows to itself at once.
+    pub(super) async fn take_shared_rows(&self, rows: Vec<RowKey>) -> bool {
+        let wait =
+            if planted!(sql_heir_waits_for_sharers) { WaitPolicy::Wait } else { WaitPolicy::Skip };
+        let lock = Request::Lock { rows, mode: LockMode::NoKeyUpdate, wait };
+        mark!(second_run_takes_shared_rows);
+        matches!(self.request(lock).await, Ok(Reply::Locked(rows)) if rows.iter().all(Option::is_some))
+    }
+}
