@@ -24,3 +24,21 @@ It also turns shared increments into exclusive ones.
 `tidepool.increments = locked` keeps the order of writers.
 
 One part was mended: [a statement keeps its own snapshot](bugs/waiters-snapshot-moves-after-a-grant.md).
+
+## Sending waiters back
+
+The third try is the second, with what made it fail taken out (`cache/src/stalls.rs`, `txn/src/transaction/waits.rs`).
+
+| What failed | Now |
+|---|---|
+| A second run forgot the wait, which tests had seen | Such a waiter is in no view until it has run again. No one can tell it from a request that the network has delayed. |
+| Second runs made the queue that sent back the next | Only a row that has stood still for twelve trips sends anyone back, and only if fewer than sixteen wait. |
+| A second run assumed nothing | It assumes nothing until it has queued, and then goes on as any waiter does. |
+
+| Not built | Why |
+|---|---|
+| Keep the earlier claims, in statement order, and give a second run the snapshot of its wait | Two mechanisms, and still not exact: later increments would share the rows that it holds, and its earlier statements would get the new definitions. |
+| Send back at once if the holder is open | The owner can't tell an open holder from one whose commit is on its way. Each collision of two transfers would cost a run. |
+| Send crowds back too, and let their second runs share | Of two sharers that go on to read, one must run again after all. And a follower in a chain is by its nature ahead of its lock. |
+
+So a crowd still runs as if it had come later. That is not shown to be impossible. But to be exact, each of a crowd must have the row to itself, which is the convoy of the table above.

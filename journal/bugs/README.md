@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 912: 883 fixed, 9 refused, 7 left, 13 no bug.
+Of 914: 885 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -415,6 +415,7 @@ Of 912: 883 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
+| wrong | [A taker whose commit failed, or whose client hung up, freed its rows one by one](failed-taker-freed-its-rows-one-by-one.md) | fixed |
 | wrong | [A cursor with FOR KEY SHARE omitted a row](key-share-cursor-omitted-a-row.md) | fixed |
 | wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
 | wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
@@ -424,6 +425,7 @@ Of 912: 883 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [SKIP LOCKED and NOWAIT missed a change since the snapshot](skip-locked-missed-a-change.md) | fixed |
 | wrong | [A taker passed the row of a taker that had ended](taker-passed-an-ended-takers-row.md) | fixed |
 | wrong | [A holder of advisory locks was told only to retry](unconfirmed-holder-was-told-to-retry.md) | fixed |
+| wrong | [A request that waited for a row ran as if it had arrived later](waiter-ran-as-if-it-came-later.md) | fixed |
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
 | stop | [A deferrable key's check waited for one who waited for it](deferrable-key-waited-for-its-own-waiter.md) | fixed |

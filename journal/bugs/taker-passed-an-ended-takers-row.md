@@ -13,7 +13,7 @@ Having every take ask had cut a queue of 600 workers to a tenth.
 
 **Cost.** One round trip at the end of a taker that leaves its row, or rolls back. Takers behind it wait for its commit.
 
-**Left.** A taker whose commit fails, or whose client hangs up, tells no one first. Its job may be passed once by a client that has already got another of its rows.
+**Left,** and [fixed since](failed-taker-freed-its-rows-one-by-one.md): a taker whose commit fails, or whose client hangs up.
 
 **Test.** `a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way` in `node/tests/scenarios/queues.rs`, and
-`a_taker_locks_a_row_again_before_it_ends_unless_the_row_goes_with_it` in `txn/tests/transaction.rs`.
+`a_taker_locks_a_row_again_before_it_commits_unless_the_row_goes_with_it` in `txn/tests/transaction.rs`.

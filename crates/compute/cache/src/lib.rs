@@ -64,6 +64,7 @@ mod shedding;
 mod shrink;
 mod site;
 mod split;
+mod stalls;
 mod survey;
 mod tail;
 mod usage;

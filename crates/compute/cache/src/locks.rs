@@ -449,8 +449,13 @@ impl LockTable {
                 let own = row.holders.iter_mut().filter(|holder| holder.transaction == transaction);
                 own.for_each(|holder| holder.is_chained = false);
             }
-            if let Locks::Above(kept) = released {
-                row.grant_beneath(transaction, kept);
+            match released {
+                Locks::Above(kept) => row.grant_beneath(transaction, kept),
+                Locks::TakersPrivilege => {
+                    let own = row.holders.iter_mut().filter(|it| it.transaction == transaction);
+                    own.for_each(|holder| holder.only_takes = false);
+                }
+                Locks::All | Locks::One(_) | Locks::Unheard => {}
             }
             row.remove_holders(is_released);
             row.wake(&key, leaf, outbox);
@@ -842,8 +847,14 @@ impl LockTable {
     }
 
     /// Counts the waiters, and lists whom those wait for that were here at the last call too.
-    pub fn report_waits(&mut self, waits: &mut Vec<Wait>) -> usize {
+    pub fn report_waits(
+        &mut self,
+        waits: &mut Vec<Wait>,
+        patience: u32,
+        outbox: &mut Outbox,
+    ) -> usize {
         let mut count = 0;
+        self.locks.rows.values_mut().for_each(|row| row.send_back_stalled(patience, outbox));
         for nominee in self.locks.rows.values_mut().filter_map(|row| row.nominee.as_mut()) {
             count += 1;
             waits.extend(nominee.report_wait());
@@ -854,7 +865,8 @@ impl LockTable {
             // In a crowd, the first waiter names the holders, and later ones like it name that waiter.
             let is_crowd = row.waiters.len() * row.holders.len() > MAX_WAITS_OF_A_ROW;
             let mut spokesmen = BTreeMap::new();
-            for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.age > 1) {
+            for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.is_reported())
+            {
                 let Operation { transaction, ticket, .. } = waiter.operation;
                 // The youngest wait of a cycle is its victim.
                 let is_ahead =

@@ -492,6 +492,8 @@ pub struct Want {
     pub outwaits_ended: bool,
     /// Rather than bring a wider row, it is answered with [`Outcome::Large`].
     pub most_bytes: Option<u32>,
+    /// Its transaction has gone on ahead of the lock, and is to be sent back from a long wait (`stalls.rs`).
+    pub is_ahead: bool,
 }
 
 /// An exclusive reservation's part in a handover (`compute/node/src/transactions/handover.rs`).
@@ -519,6 +521,7 @@ impl Want {
             handover: Handover::None,
             outwaits_ended: false,
             most_bytes: None,
+            is_ahead: false,
         }
     }
 
@@ -620,6 +623,8 @@ pub enum Outcome {
     GrantedMany(Vec<Option<LockedRow>>),
     /// `TurnedAway`, to one that has only just arrived: see [`Want::incumbent_at`].
     TooLate(Timestamp),
+    /// No answer yet: it still waits, but [`Want::is_ahead`], and the row stands still.
+    Stalled,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -835,6 +840,8 @@ pub enum Locks {
     One(Ticket),
     /// A lock in this mode takes their place.
     Above(LockMode),
+    /// None, but from now on takers ask their holder whether it has ended.
+    TakersPrivilege,
 }
 
 impl Locks {
@@ -843,6 +850,7 @@ impl Locks {
             Locks::All | Locks::Unheard => true,
             Locks::One(one) => grant == one,
             Locks::Above(kept) => mode > kept,
+            Locks::TakersPrivilege => false,
         }
     }
 }

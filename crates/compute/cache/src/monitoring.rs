@@ -55,7 +55,7 @@ impl Pool {
     }
 
     /// For this node's report: the lock waits on its pages that have lasted since the last one.
-    pub fn report_waits(&mut self, site: &mut Site) -> Vec<Wait> {
+    pub fn report_waits(&mut self, site: &mut Site, patience: u32) -> Vec<Wait> {
         let elapsed = (site.now - std::mem::replace(&mut self.last_report, site.now)).min(WINDOW);
         let mut waits = Vec::new();
         self.contended.retain(|page| {
@@ -64,7 +64,7 @@ impl Pool {
                 owned.contents.locks.wake_overdue(leaf, &mut site.outbox);
             }
             let has_overtakers = owned.contents.locks.resume_overdue_overtakers(&mut site.outbox);
-            let waiters = owned.contents.locks.report_waits(&mut waits);
+            let waiters = owned.contents.locks.report_waits(&mut waits, patience, &mut site.outbox);
             let usage = &mut owned.contents.usage;
             usage.roll(site.now);
             let waited = (waiters as u32).saturating_mul(elapsed.as_micros() as u32);

@@ -48,7 +48,8 @@ impl Nominee {
     pub fn report_wait(&mut self) -> Option<Wait> {
         self.waiter.age += 1;
         let ((waiter, ticket), age) = (self.grant(), self.waiter.age);
-        (age > 1).then_some(Wait { waiter, ticket, blocker: self.patron, age, behind: None })
+        let wait = Wait { waiter, ticket, blocker: self.patron, age, behind: None };
+        self.waiter.is_reported().then_some(wait)
     }
 }
 
@@ -82,7 +83,7 @@ impl RowLocks {
         let nomination =
             Nomination { patron, nominee: nominee.grant(), page: caller.page, key: key.clone() };
         outbox.send(patron.0.node, Message::Nomination(Box::new(nomination)));
-        self.nominee = Some(Box::new(nominee));
+        (self.nominee, self.still_reports) = (Some(Box::new(nominee)), 0);
         Some(())
     }
 

@@ -46,9 +46,9 @@ impl PageCache {
         self.pool.checkpoints.report_saved()
     }
 
-    /// The lock waits on its pages that have lasted since the last report.
-    pub fn report_waits(&mut self) -> Vec<Wait> {
-        let waits = self.pool.report_waits(&mut self.site);
+    /// The lock waits on its pages that have lasted since the last report. `patience` is for `stalls.rs`.
+    pub fn report_waits(&mut self, patience: u32) -> Vec<Wait> {
+        let waits = self.pool.report_waits(&mut self.site, patience);
         self.watch_all_writers();
         self.deliver_own_messages();
         waits

@@ -124,6 +124,11 @@ impl Waiter {
         want
     }
 
+    /// Whether the search for deadlocks and the views are to hear of it.
+    pub fn is_reported(&self) -> bool {
+        self.age > 1 && !self.want().is_ahead
+    }
+
     pub fn reserves(&self, exclusively: bool) -> bool {
         let Premise::Allows { is_exclusive, .. } = self.want().premise else { return false };
         is_exclusive == exclusively && !self.is_upgrade
@@ -145,6 +150,8 @@ pub struct RowLocks {
     /// From when a follower has waited long, until no one waits: see [`Self::seems_stuck`].
     #[serde(skip)]
     pub is_stuck: bool,
+    /// How many reports have come since a waiter last had its turn.
+    pub still_reports: u32,
 }
 
 impl RowLocks {
@@ -412,7 +419,10 @@ impl RowLocks {
             let caller = waiter.operation.caller();
             let is_ready = waiter.absentees == 0;
             match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
-                Some(outcome) => outbox.answer(caller, outcome),
+                Some(outcome) => {
+                    self.still_reports = 0;
+                    outbox.answer(caller, outcome);
+                }
                 None => {
                     self.waiters.insert(index, waiter);
                     index += 1;

@@ -14,6 +14,8 @@ use tidepool_base::{Moment, Shortcut, planted};
 const LEAST: Duration = Duration::from_millis(25);
 const COMMITS_TO_WAIT: u32 = 8;
 const MOST_TRIPS_TO_WAIT: u32 = 25;
+/// A holder whose commit is in hand needs about five.
+const TRIPS_UNTIL_STALL: u32 = 12;
 /// On a quicker network, the scheduler's delays count for more than the trips.
 const SHORTEST_TRIP: Duration = Duration::from_millis(8);
 /// A slower commit is a stall, and no measure of anything.
@@ -27,6 +29,8 @@ pub struct Patience {
     /// The quickest commit of this window, and of the last one that had any.
     quickest: [Duration; 2],
     window_end: Moment,
+    /// The round trip to the nearest peer, which is known before any commit.
+    network: Duration,
 }
 
 impl Patience {
@@ -44,6 +48,10 @@ impl Patience {
         self.usual_commit = (self.usual_commit * 31 + took) / 32;
     }
 
+    pub fn note_network(&mut self, round_trip: Option<Duration>) {
+        self.network = round_trip.unwrap_or_default();
+    }
+
     pub fn trips(&self, count: u32) -> Duration {
         self.trip().max(SHORTEST_TRIP) * count
     }
@@ -57,6 +65,13 @@ impl Patience {
 
     pub fn for_lock(&self) -> Duration {
         (self.usual_commit * COMMITS_TO_WAIT).clamp(LEAST, self.trips(MOST_TRIPS_TO_WAIT))
+    }
+
+    /// For how many reports a row may stand still, and its holder be waiting for nothing but the network.
+    pub fn for_stall(&self, round_interval: Duration) -> u32 {
+        let trip = self.trips(1).max(self.network);
+        let reports = (trip * TRIPS_UNTIL_STALL).div_duration_f32(round_interval.max(trip));
+        (reports.ceil() as u32).max(2)
     }
 
     /// For one whose followers would go with it. The average is slow to learn of a network that has become slower.

@@ -53,7 +53,10 @@ impl Reporter {
         shard.cache.begin_round(round.issued, saved_through);
         let stale = std::mem::replace(&mut shard.stamps.last_issued, round.issued);
         let installed_through = transactions.installed_through(round.issued, stale);
-        self.waits = shard.cache.report_waits();
+        let peers = shard.outbox.messages.switch.peer_reports();
+        shard.patience.note_network(peers.iter().filter_map(|it| it.round_trip).min());
+        self.waits =
+            shard.cache.report_waits(shard.patience.for_stall(shard.config.round_interval));
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
         let [held_after, stored_after] =
             self.holds.limits(shard.now, shard.standing.lease_until, round, saved_through);

@@ -38,7 +38,7 @@ pub enum EngineError {
     #[error("the transaction may or may not have committed: {0}")]
     OutcomeUnknown(&'static str),
 
-    /// It had a row from a transaction that then didn't commit it. It must end, or ask for
+    /// It had a row from a transaction that then didn't commit it, or was ahead of a row that it must wait for. It must end, or ask for
     /// [`crate::Request::Unfollow`], and may then run again at once. No client sees it.
     #[error("the transaction must run again, because one that it followed did not commit")]
     Cascade,

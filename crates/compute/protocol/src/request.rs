@@ -150,6 +150,9 @@ pub enum Request {
     Acquire(Vec<KeyLock>),
     /// The same, but it takes none and fails with [`crate::EngineError::WouldWait`] if one is busy.
     TryAcquire(Vec<KeyLock>),
+    /// `Acquire`, for a transaction that has gone on ahead of these locks. It fails with [`crate::EngineError::WouldWait`]
+    /// rather than wait long for a row that stands still, unless a crowd waits there.
+    AcquireAhead(Vec<KeyLock>),
     /// Keeps pages from forgetting the deletions after this time, while the transaction lasts. The reply is `Unlocked`.
     KeepMarks(Timestamp),
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
@@ -456,6 +459,8 @@ pub struct Commit {
     pub is_tentative: bool,
     /// For a tentative one: it fails with [`crate::EngineError::WouldWait`] if a claim is busy.
     pub never_waits: bool,
+    /// Its claims wait only as those of [`Request::AcquireAhead`] do.
+    pub is_ahead: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
     /// It is refused unless this still holds when all its claims are granted. After a [`LONG_WAIT`] in a queue it fails

@@ -265,8 +265,8 @@ fn a_waiter_does_not_keep_later_transactions_from_promising_their_last_draw() {
 
 /// Until then other takers pass its row without asking whether it has ended.
 #[test]
-fn a_taker_locks_a_row_again_before_it_ends_unless_the_row_goes_with_it() {
-    let requests_to_end = |deletes: bool, commits: bool| {
+fn a_taker_locks_a_row_again_before_it_commits_unless_the_row_goes_with_it() {
+    let requests_to_commit = |deletes: bool| {
         let engine = bank();
         let taker = begin(&engine);
         now(taker.view().lock_first(
@@ -282,15 +282,10 @@ fn a_taker_locks_a_row_again_before_it_ends_unless_the_row_goes_with_it() {
         }
         taker.put(&key(3), row(0)).unwrap();
         let before = engine.requests();
-        if commits {
-            now(taker.commit()).unwrap()
-        } else {
-            now(taker.let_go())
-        }
+        now(taker.commit()).unwrap();
         engine.requests() - before
     };
-    assert_eq!(requests_to_end(false, true), requests_to_end(true, true) + 1);
-    assert_eq!(requests_to_end(true, false), requests_to_end(true, true));
+    assert_eq!(requests_to_commit(false), requests_to_commit(true) + 1);
 }
 
 #[test]

@@ -101,6 +101,7 @@ impl Process {
             for Session { activity, wait } in &mut sessions {
                 if let Some((cause, since)) =
                     activity.transaction.and_then(|it| core.request_of(it))
+                    && !activity.transaction.is_some_and(|it| core.shard.may_be_sent_back(it))
                 {
                     *wait = Some((Cause::NAMES[cause as usize].to_owned(), now - since));
                 }

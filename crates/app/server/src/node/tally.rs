@@ -98,6 +98,7 @@ impl Cause {
             | Request::Reserve { .. }
             | Request::Acquire(_)
             | Request::TryAcquire(_)
+            | Request::AcquireAhead(_)
             | Request::LeaveChains
             | Request::Unfollow
             | Request::Represent { .. }

@@ -1,10 +1,11 @@
-//! What DDL does to the transactions that are waiting for a row.
+//! What DDL does to the transactions that wait in a crowd, and so ahead of their locks.
 
 use std::time::Duration;
 
 use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually};
 
 use crate::snapshots::{run, value};
+use crate::stalled_rows::crowd;
 use crate::start;
 
 const SCHEMA: &str = "
@@ -14,11 +15,11 @@ const SCHEMA: &str = "
 const HOLD: &str = "BEGIN; SELECT FROM hot WHERE id = 1 FOR UPDATE";
 const ADD: &str = "UPDATE hot SET n = n + 1 WHERE id = 1; INSERT INTO entries DEFAULT VALUES";
 
-fn connect(cluster: &Cluster, node: u16) -> RawClient {
+pub fn connect(cluster: &Cluster, node: u16) -> RawClient {
     RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap()
 }
 
-fn queue(client: &mut RawClient, sql: &str, watcher: &mut RawClient) {
+pub fn queue(client: &mut RawClient, sql: &str, watcher: &mut RawClient) {
     let waits = format!("SELECT pg_blocking_pids({}) <> '{{}}'", client.process_id());
     client.query(sql).send();
     eventually("it waits", || value(watcher, &waits) == "t");
@@ -35,6 +36,7 @@ fn ddl_on_another_table_makes_no_waiter_run_again() {
     );
     let mut runs_again_after = |ddl| {
         run(&mut holder, HOLD);
+        let _crowd = crowd(&cluster, "hot");
         queue(&mut waiter, ADD, &mut migrator);
         let queued = value(&mut migrator, "SELECT clock_timestamp()");
         run(&mut migrator, ddl);
@@ -65,6 +67,7 @@ fn a_second_run_still_shares_the_rows_that_it_adds_to() {
     let add_fee = "UPDATE hot SET n = n + 1 WHERE id = 2";
     run(&mut sharer, &format!("SET tidepool.increments = deferred; COMMIT; BEGIN; {add_fee}"));
     run(&mut holder, HOLD);
+    let _crowd = crowd(&cluster, "hot");
     run(&mut waiter, "SET lock_timeout = '20s'");
     queue(&mut waiter, &format!("{ADD}; {add_fee}"), &mut migrator);
     run(&mut migrator, "GRANT SELECT ON hot TO PUBLIC");
@@ -82,6 +85,7 @@ fn a_debit_that_runs_again_is_not_refused_for_its_own_first_run() {
     run(&mut migrator, &format!("{SCHEMA}; ALTER TABLE hot ADD CHECK (n >= 0)"));
     for (amount, right, left) in [(10, "SELECT", "(180)"), (60, "INSERT", "(80)")] {
         run(&mut holder, &format!("UPDATE hot SET n = 100; COMMIT; {HOLD}"));
+        let _crowd = crowd(&cluster, "hot");
         let debit = ADD.replace("+ 1", &format!("- {amount}"));
         queue(&mut first, &format!("BEGIN; {debit}"), &mut migrator);
         queue(&mut second, "UPDATE hot SET n = n * 2 WHERE id = 1 RETURNING n", &mut migrator);

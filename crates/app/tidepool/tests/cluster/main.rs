@@ -100,6 +100,7 @@ mod slow_nodes;
 mod snapshots;
 mod spool;
 mod spring;
+mod stalled_rows;
 mod standby;
 mod standby_sessions;
 mod stores;

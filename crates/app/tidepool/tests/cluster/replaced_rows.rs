@@ -2,6 +2,7 @@
 
 use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually};
 
+use crate::stalled_rows::crowd;
 use crate::start;
 
 const TABLES: &str = "DROP TABLE IF EXISTS entry, account, turnstile;
@@ -25,7 +26,7 @@ fn await_waiters(client: &mut RawClient, count: usize) {
     eventually("they wait", || client.query(waiters).lines()[0] == format!("({count})"));
 }
 
-/// The waiter runs again when it is turned away, and a third client holds that run up until the holder has committed.
+/// A waiter in a crowd runs again when it is turned away, and a third client holds that run up until the holder has committed.
 #[test]
 fn a_waiter_that_comes_back_late_leaves_the_new_row_alone() {
     let cluster = start("--nodes 3");
@@ -39,10 +40,11 @@ fn a_waiter_that_comes_back_late_leaves_the_new_row_alone() {
         let mut watcher = connect(&cluster, 0);
         holder.query(TABLES).lines();
         holder.query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE").lines();
+        let crowd = crowd(&cluster, "account");
         waiter.query(&format!("{PASS_TURNSTILE}; {write}")).send();
-        await_waiters(&mut watcher, 1);
+        await_waiters(&mut watcher, crowd.len() + 1);
         third.query(&format!("BEGIN; {PASS_TURNSTILE}")).send();
-        await_waiters(&mut watcher, 2);
+        await_waiters(&mut watcher, crowd.len() + 2);
         assert_eq!(holder.query(&format!("{change}; COMMIT")).lines().pop().unwrap(), "COMMIT");
         third.lines();
         third.query("COMMIT").lines();
@@ -57,12 +59,13 @@ fn a_waiter_that_comes_back_late_is_not_confused_by_other_deletions() {
     let [mut holder, mut waiter, mut third, mut other] = [0; 4].map(|node| connect(&cluster, node));
     holder.query(TABLES).lines();
     holder.query("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE").lines();
+    let crowd = crowd(&cluster, "account");
     waiter
         .query(&format!("{PASS_TURNSTILE}; UPDATE account SET balance = balance + 1 WHERE id = 1"))
         .send();
-    await_waiters(&mut other, 1);
+    await_waiters(&mut other, crowd.len() + 1);
     third.query(&format!("BEGIN; {PASS_TURNSTILE}")).send();
-    await_waiters(&mut other, 2);
+    await_waiters(&mut other, crowd.len() + 2);
     other.query("DELETE FROM account WHERE id = 2").lines();
     holder.query("DELETE FROM account WHERE id = 1; ROLLBACK").lines();
     third.lines();

@@ -71,6 +71,10 @@ impl LiveShard {
         Some(self.services.now - self.transactions.get(id.number)?.waiting_since()?)
     }
 
+    pub fn may_be_sent_back(&self, id: TransactionId) -> bool {
+        self.transactions.get(id.number).is_some_and(|it| it.may_be_sent_back(&self.services))
+    }
+
     pub fn is_past_locks(&self, id: TransactionId) -> bool {
         self.transactions.get(id.number).is_some_and(|it| it.is_past_locks())
     }

@@ -126,6 +126,12 @@ impl Shard {
         self.live().filter(|live| live.incarnation() == transaction.node)?.lock_wait(transaction)
     }
 
+    /// Whether no one may be told yet that it waits: see `compute/cache/src/stalls.rs`.
+    pub fn may_be_sent_back(&self, transaction: TransactionId) -> bool {
+        let live = self.live().filter(|live| live.incarnation() == transaction.node);
+        live.is_some_and(|live| live.may_be_sent_back(transaction))
+    }
+
     pub fn is_past_locks(&self, transaction: TransactionId) -> bool {
         let live = self.live().filter(|live| live.incarnation() == transaction.node);
         live.is_some_and(|live| live.is_past_locks(transaction))

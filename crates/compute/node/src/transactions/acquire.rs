@@ -379,6 +379,8 @@ impl Acquisition {
             let mut want = Want { is_claim, principal, ..item.want.clone() };
             // A refusal for width would cost it its turn, and what it has learnt by waiting.
             want.most_bytes.take_if(|_| self.queued_since.is_some());
+            // A chain is a crowd too.
+            want.is_ahead = asker.is_ahead && !asker.chains.is_involved();
             if asker.role.is_batch() && !want.is_blind() {
                 want.writer = asker.role.writer();
             }
@@ -477,6 +479,13 @@ impl Transaction {
             Work::Acquiring(acquisition) => acquisition.awaited_row(),
             _ => None,
         }
+    }
+
+    /// Whether its request is ahead of a lock, and too young to have been sent back from a wait.
+    pub fn may_be_sent_back(&self, shard: &Services) -> bool {
+        let interval = shard.config.round_interval;
+        let limit = interval * 2 * shard.patience.for_stall(interval);
+        self.is_ahead && self.asked_at.is_some_and(|since| shard.now - since < limit)
     }
 
     pub fn start_lock(

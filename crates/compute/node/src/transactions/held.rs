@@ -48,13 +48,22 @@ impl HeldRows {
         self.rows.reserve(count);
     }
 
-    pub fn add(&mut self, row: RowKey, mode: LockMode, premise: Premise, location: Location) {
-        self.rows.entry(row).or_insert(Held::at(location)).add(mode, premise, location);
+    pub fn add(
+        &mut self,
+        row: RowKey,
+        mode: LockMode,
+        premise: Premise,
+        location: Location,
+    ) -> &mut Held {
+        let held = self.rows.entry(row).or_insert(Held::at(location));
+        held.add(mode, premise, location);
+        held
     }
 
     /// For a key that must be released at the end, and is never taken again.
     pub fn add_claim(&mut self, row: RowKey, location: Location) {
-        self.rows.insert(row, Held::at(location));
+        let held = self.rows.entry(row).or_insert(Held::at(location));
+        *held = Held { is_taken: held.is_taken, ..Held::at(location) };
     }
 
     pub fn remove(&mut self, row: &RowKey) -> Option<Held> {
@@ -108,6 +117,8 @@ impl HeldRows {
 /// All of one transaction's grants on one key.
 pub struct Held {
     pub location: Location,
+    /// It was locked at the head of a queue, where other takers pass it without asking.
+    pub is_taken: bool,
     /// One bit for each mode.
     modes: u8,
 
@@ -117,12 +128,13 @@ pub struct Held {
 
 impl Held {
     fn at(location: Location) -> Held {
-        Held { location, modes: 0, reservations: Vec::new() }
+        Held { location, is_taken: false, modes: 0, reservations: Vec::new() }
     }
 
     fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {
         self.location = location;
-
+        // That is how a commit owns up to it.
+        self.is_taken &= !matches!(premise, Premise::Any);
         match premise {
             reservation @ Premise::Allows { .. } => self.reservations.push(reservation),
             _ => self.modes |= 1 << mode as u8,

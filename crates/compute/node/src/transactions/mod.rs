@@ -119,6 +119,8 @@ pub struct Transaction {
     has_committed_unvouched: bool,
     /// Whether it is in the queue of those that are parked.
     is_queued: bool,
+    /// Of its latest request: see [`Request::AcquireAhead`].
+    is_ahead: bool,
     pub cost: Cost,
 
     // Its parts. None of them sees the transaction or its work.
@@ -153,6 +155,7 @@ impl Transaction {
             is_ended: false,
             has_committed_unvouched: false,
             is_queued: false,
+            is_ahead: false,
             cost: Cost::default(),
             tickets: Tickets::new(id),
             role: Role::default(),
@@ -349,6 +352,7 @@ impl Transaction {
             }
             Request::Withdraw { rows, steps } => self.start_withdrawal(shard, rows, steps),
             Request::Commit(commit) => self.start_commit(shard, commit),
+            Request::AcquireAhead(_) => unreachable!("it has become an `Acquire`"),
             Request::Spill { .. } => unreachable!("it has become a commit"),
             Request::LetGo => unreachable!("it is never put off"),
         }
@@ -358,6 +362,10 @@ impl Transaction {
         let Answer { ticket, outcome, .. } = answer;
         if self.parting.awaits(ticket) {
             return self.handle_parted(shard);
+        } else if self.parting.owns_up_with(ticket) {
+            return self.handle_owned_up(shard);
+        } else if matches!(outcome, Outcome::Stalled) {
+            return self.handle_victim(shard, ticket, true);
         } else if self.watch.note_answer(shard.now, ticket) {
             return;
         }
@@ -489,6 +497,9 @@ impl Transaction {
 
     /// Lets go of all that the transaction holds, and accepts no more requests from it.
     pub fn conclude(&mut self, shard: &mut Services) {
+        if self.own_up(shard) {
+            return;
+        }
         self.release_rows(shard);
         self.tables.reopen_all(shard, self.id.number, false);
     }

@@ -71,7 +71,10 @@ impl Transactions {
             transaction.is_queued = true;
             self.parked.push_back(number);
         }
-        if transaction.is_ended && matches!(transaction.work, Work::Idle) {
+        if transaction.is_ended
+            && matches!(transaction.work, Work::Idle)
+            && !transaction.parting.is_owning_up()
+        {
             self.forget(number);
         }
     }
@@ -133,7 +136,12 @@ impl Transactions {
             lender.role.add_lent_operations(1);
             lender.extent()
         });
+        let is_ahead = match &request {
+            Request::Commit(commit) => commit.is_ahead,
+            other => matches!(other, Request::AcquireAhead(_)),
+        };
         let request = match request {
+            Request::AcquireAhead(needs) => Request::Acquire(needs),
             Request::Spill { writer, writes } => self.prepare_batch(number, writer, writes),
             Request::Rank(_) if is_nearly_alone => Request::Rank(None),
             other => other,
@@ -141,7 +149,7 @@ impl Transactions {
         self.with(number, |transaction| {
             transaction.role.add_lent_operations(inherited);
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
-            transaction.asked_at = Some(now);
+            (transaction.asked_at, transaction.is_ahead) = (Some(now), is_ahead);
             match transaction.failure {
                 Some(failure) => transaction.reply(shard, Err(failure)),
                 None if is_forsaken => transaction.reply(shard, Err(EngineError::Recovery)),
@@ -414,6 +422,7 @@ impl Transactions {
         shard.stamps.forget_requests();
         shard.fresh_rows.clear();
         self.forget_draws(true);
+        self.with_each(|it| it.parting.is_owning_up(), |it| it.held.clear());
         self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
         self.with_each(|_| true, |it| it.enter_era(shard));

@@ -74,10 +74,11 @@ impl Transaction {
             return self.reply(shard, Err(error_of(&outcome)));
         };
         for (key, _) in rows.iter().filter(|_| has_locked) {
-            self.held.add(RowKey { tree, key: key.into() }, mode, Premise::Any, location);
+            let row = RowKey { tree, key: key.into() };
+            self.held.add(row, mode, Premise::Any, location).is_taken = true;
         }
         match self.failure {
-            Some(_) => self.release_rows(shard),
+            Some(_) => self.conclude(shard),
             None => self.reply(shard, Ok(Reply::Scanned { rows, rest })),
         }
     }

@@ -131,7 +131,9 @@ impl Transaction {
         let is_last = committing.outstanding == 0;
         if let Some(TwoPhase::Redeem(pledge)) = self.phase.0.as_deref() {
             let (row, holds) = &pledge.holdings.rows[index];
-            holds.iter().for_each(|hold| self.held.add(row.clone(), hold.mode(), Premise::Any, at));
+            holds
+                .iter()
+                .for_each(|hold| _ = self.held.add(row.clone(), hold.mode(), Premise::Any, at));
         }
         if is_last {
             self.phase.0 = None;

@@ -1,8 +1,8 @@
 //! SKIP LOCKED finds the head of a queue at once, and never passes over a row.
 
-use tidepool_base::{Change, KeyRange, TransactionId};
+use tidepool_base::{Change, KeyRange, TransactionId, TreeId};
 use tidepool_cache::Placement;
-use tidepool_protocol::{LockMode, Premise, Reply, Request, WaitPolicy, Write};
+use tidepool_protocol::{LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write};
 
 use crate::cluster::{Cluster, TREE, commit, delete, key, lock, put, value_of};
 
@@ -121,6 +121,57 @@ fn a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way() {
         cluster.slow_link = None;
         let Ok(Reply::Scanned { rows, .. }) = cluster.answer(taker) else { panic!("no job") };
         assert_eq!(value_of(rows.iter().next().unwrap().1), 0);
+    }
+}
+
+#[test]
+fn whoever_gets_a_row_of_a_taker_that_has_not_committed_finds_its_job_free() {
+    let take = || {
+        let (range, mode) = (KeyRange::default(), LockMode::ForUpdate);
+        Request::LockFirst { tree: TREE, range, mode, count: 1, pick: tidepool_protocol::Pick::Any }
+    };
+    let refused = commit([Write { claim: Premise::Absent, ..put(1, 9) }]);
+    for last_request in [None, Some(Request::LetGo), Some(refused)] {
+        let mut cluster = Cluster::start(2, |it| it.cache.placement = Placement::Operations);
+        cluster.commit(2, [put(0, 0), put(1, 1)]);
+        cluster.rest();
+        let owner = cluster.owner_of_first_leaf();
+        let worker = cluster.begin(3 - owner);
+        let lock_on = |tree| Request::Lock {
+            rows: vec![RowKey { tree: TreeId(tree), ..key(0) }],
+            mode: LockMode::Update,
+            wait: WaitPolicy::Wait,
+        };
+        // Some of these are on the worker's own node, which the slow link does not delay.
+        let trees = TREE.0 + 1..TREE.0 + 9;
+        cluster.ask(worker, take()).unwrap();
+        trees.clone().for_each(|tree| drop(cluster.ask(worker, lock_on(tree)).unwrap()));
+        let heirs = Vec::from_iter(trees.map(|tree| {
+            let heir = cluster.begin(3 - owner);
+            cluster.submit(heir, lock_on(tree));
+            heir
+        }));
+        (0..20).for_each(|_| cluster.step());
+
+        let is_commit = matches!(last_request, Some(Request::Commit(_)));
+        match last_request {
+            Some(request) => cluster.submit(worker, request),
+            None => cluster.end(worker),
+        }
+        if is_commit {
+            assert_eq!(cluster.answer(worker), Ok(Reply::Refused));
+        }
+        cluster.slow_link = Some((3 - owner, owner));
+        (0..20).for_each(|_| cluster.step());
+        let waits = |it: &TransactionId| cluster.node(3 - owner).lock_wait(*it).is_some();
+        let is_over = !heirs.iter().all(waits);
+        let taker = cluster.begin(owner);
+        cluster.submit(taker, take());
+        (0..20).for_each(|_| cluster.step());
+        cluster.slow_link = None;
+        let Ok(Reply::Scanned { rows, .. }) = cluster.answer(taker) else { panic!("no job") };
+        assert!(!is_over || value_of(rows.iter().next().unwrap().1) == 0);
+        heirs.into_iter().for_each(|heir| drop(cluster.answer(heir).unwrap()));
     }
 }
 

@@ -91,6 +91,9 @@ impl Transaction {
     pub fn speculate(&self) {
         let state = &mut *self.state();
         state.attempt.is_speculating = state.spill.is_none() && Shortcut::Premises.is_on();
+        if let Some(keys) = state.attempt.gate.as_ref().and_then(|it| it.sent_back_after.take()) {
+            state.attempt.waits.expect_wait_within(keys);
+        }
         state.attempt.uses_chains = Shortcut::Chains.is_on();
         state.attempt.uses_forecasts = Shortcut::Forecasts.is_on();
     }

@@ -38,7 +38,7 @@ impl Transaction {
             self.leave_chains().await?;
         }
         if self.state().has_taken {
-            Box::pin(self.own_up_to_taken_rows(true)).await;
+            Box::pin(self.own_up_to_taken_rows()).await;
         }
         let leaves_locks = self.state().leaves_locks();
         self.send_commit(self.take_commit(), leaves_locks).await
@@ -97,6 +97,7 @@ impl Transaction {
         let mut state = self.usable_state()?;
         self.end_staging(&mut state)?;
         state.buffer.check_size()?;
+        let is_ahead = state.attempt.is_far_ahead();
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let may_stay = state.attempt.midway.is_some() || state.attempt.waits.has_assumed();
@@ -134,6 +135,7 @@ impl Transaction {
             reads,
             is_tentative,
             never_waits: is_tentative && state.attempt.waits.has_assumed(),
+            is_ahead,
             may_pass_on,
             schema,
             redefinition: std::mem::take(&mut state.redefinition),
@@ -153,7 +155,6 @@ impl Transaction {
             || self.state().attempt.inheritance.is_heir()
             || self.state().buffer.slots().iter().any(|slot| slot.may_be_held());
         if may_hold_locks && !self.is_rehearsing() {
-            Box::pin(self.own_up_to_taken_rows(false)).await;
             Box::pin(self.await_releases()).await;
         }
         self.rollback();

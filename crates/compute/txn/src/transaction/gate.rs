@@ -61,6 +61,8 @@ pub struct Verified(());
 #[derive(Default)]
 pub struct Gate {
     can_rerun: Cell<bool>,
+    /// If the last run was sent back from a wait (`waits.rs`): how many keys it had touched by then.
+    pub(super) sent_back_after: Cell<Option<usize>>,
     /// The last that it has admitted.
     transaction: RefCell<Weak<Shared>>,
     reliance: Option<Box<dyn Fn() -> Reliance>>,
@@ -80,6 +82,7 @@ impl Gate {
     /// For the connection, when it sets a rerun point and when its transaction ends.
     pub fn set_can_rerun(&self, can_rerun: bool) {
         self.can_rerun.set(can_rerun);
+        self.sent_back_after.set(self.sent_back_after.get().filter(|_| can_rerun));
     }
 
     pub fn can_rerun(&self) -> bool {
@@ -303,6 +306,9 @@ impl Transaction {
             Ok(Reply::Refused) => (self.check_schema().err().unwrap_or(EngineError::Rerun), false),
             Err(EngineError::WouldWait) if self.has_assumed_after_wait() => {
                 (EngineError::Rerun, false)
+            }
+            Err(EngineError::WouldWait) if self.is_unverified() => {
+                (self.send_back(usize::MAX), false)
             }
             Err(error @ EngineError::DefinitionsChanged) => (self.fail(error), true),
             other => return other,

@@ -24,12 +24,13 @@ pub async fn lock_at_any_width<T, E>(
 }
 
 impl Transaction {
-    /// Comes before its end. A taker passes the rows of other takers without asking whether those have ended, or each
+    /// Comes before its commit. A taker passes the rows of other takers without asking whether those have ended, or each
     /// would wait for all the commits ahead of it. So the rows that stay in their queue first get an ordinary lock too.
     ///
-    /// **Invariant.** No one can learn of a taker's end while a row that outlasts it has only a taker's lock.
-    pub(super) async fn own_up_to_taken_rows(&self, commits: bool) {
-        let stays = |slot: &&Slot| !commits || !matches!(slot.newest(), Some((_, Change::Delete)));
+    /// **Invariant.** No one can learn of a taker's end while a row that outlasts it has only a taker's lock. The engine sees
+    /// to that for one that does not commit.
+    pub(super) async fn own_up_to_taken_rows(&self) {
+        let stays = |slot: &&Slot| !matches!(slot.newest(), Some((_, Change::Delete)));
         let lock = |slot: &Slot| {
             Some((slot.row.clone(), slot.mode?.min(LockMode::ForUpdate), Premise::Any))
         };

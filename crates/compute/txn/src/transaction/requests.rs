@@ -111,6 +111,7 @@ impl Transaction {
             interrupt.check()?;
         }
         self.state().attempt.draws.note_request(&request);
+        let is_ahead = matches!(&request, Request::Acquire(needs) if self.is_ahead_of(needs));
         self.state().attempt.waits.note_request(&request);
         if let Some(foreseeing) = &mut self.state().foreseeing {
             foreseeing.note_request(&request);
@@ -132,6 +133,10 @@ impl Transaction {
             interrupt.toggle_lock_wait();
             self.before_possible_wait(&request);
         }
+        let request = match request {
+            Request::Acquire(needs) if is_ahead => Request::AcquireAhead(needs),
+            other => other,
+        };
         engine.submit(*id, request);
         Ok(Asking::Submitted { transaction: self, is_interruptible, may_wait, has_slept: false })
     }

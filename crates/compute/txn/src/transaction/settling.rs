@@ -71,6 +71,10 @@ impl Transaction {
             Ok(Reply::Locked(answers)) => answers,
             Ok(Reply::Refused) => return Ok(false),
             Ok(reply) => unreachable!("{reply:?} to locks"),
+            Err(EngineError::WouldWait) => {
+                let keys = self.state().buffer.slots().len();
+                return Err(self.send_back(keys));
+            }
             Err(error) if !self.state().attempt.premises.has_rows() => return Err(error),
             // Even a deadlock or a timeout belongs to the statement that should have taken the
             // lock.

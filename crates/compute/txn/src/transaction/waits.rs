@@ -11,6 +11,9 @@
 //! nothing more. So it is if the definitions have changed during the wait. And such premises are only tried: if the fee's row is busy,
 //! the transfer runs again at once, and waits there at its statement.
 //!
+//! Nor does an attempt wait long with premises that it made before. It is *sent back* (`compute/cache/src/stalls.rs`), and its second run
+//! assumes nothing until it has queued. So that one waits at its statement, and holds all that came before.
+//!
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
 use tidepool_base::{Shortcut, mark, planted};
@@ -27,6 +30,9 @@ use crate::{
 pub(super) struct Waits {
     /// Since the rerun point.
     has_waited: bool,
+    has_asked: bool,
+    /// The last run was sent back from one of its first so many keys, and this one has yet to queue.
+    expects_wait_within: Option<usize>,
     /// A second run might not learn all that this one has, even under the same locks.
     is_unrepeatable: bool,
     /// It has taken the time, or drawn a value. A second run would do that only after any later wait.
@@ -48,6 +54,7 @@ impl Waits {
     /// A request that is not listed here may tell it something that no lock of its own keeps true.
     #[inline]
     pub fn note_request(&mut self, request: &Request) {
+        self.has_asked |= !matches!(request, Request::TableLock { .. } | Request::DrawEarly(_));
         self.is_unrepeatable |= match request {
             Request::Sequence(..) => {
                 self.is_dated = true;
@@ -91,7 +98,12 @@ impl Waits {
     pub fn allow_premise(&self, has_rows: bool) -> bool {
         // An insert that it has left behind was assumed before the wait.
         let is_settled = !has_rows || self.has_assumed();
-        !self.has_waited || is_settled && !self.is_unrepeatable
+        self.expects_wait_within.is_none()
+            && (!self.has_waited || is_settled && !self.is_unrepeatable)
+    }
+
+    pub fn expect_wait_within(&mut self, keys: usize) {
+        self.expects_wait_within = Some(keys);
     }
 
     pub fn note_first_premise(&mut self, step: Step) {
@@ -114,6 +126,7 @@ impl Waits {
         self.is_unrepeatable |= matches!(reply, Some(Reply::Refused | Reply::TurnedAway(_)));
         let follows = || matches!(reply, Some(Reply::Locked(rows)) if rows.iter().flatten().any(LockedRow::is_provisional));
         let has_queued = std::mem::replace(&mut self.queued_locks, queued) < queued;
+        self.expects_wait_within.take_if(|_| has_queued || follows());
         if !has_queued || is_in_chain || self.joins_crowd || follows() {
             return false;
         }
@@ -125,6 +138,19 @@ impl Waits {
 }
 
 impl Attempt {
+    /// Whether it has done more than assume one row, and may be sent back from a wait.
+    pub(super) fn is_far_ahead(&self) -> bool {
+        let Attempt { premises, waits, .. } = self;
+        let has_done_more = waits.has_asked || waits.is_unrepeatable || premises.schema().is_some();
+        premises.rows().len() > usize::from(!has_done_more) && self.may_be_sent_back()
+    }
+
+    fn may_be_sent_back(&self) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.can_rerun())
+            && !self.is_in_chain()
+            && !self.inheritance.is_heir()
+    }
+
     /// A second run would not keep the place that it got by waiting for those.
     pub(super) fn must_only_try_premises(&self) -> bool {
         self.waits.has_assumed() && self.premises.has_rows()
@@ -195,6 +221,21 @@ impl Transaction {
         }
     }
 
+    pub(super) fn is_ahead_of(&self, needs: &[KeyLock]) -> bool {
+        let is_ahead = {
+            let attempt = &self.state().attempt;
+            attempt.is_far_ahead()
+                || needs.len() > 1 && attempt.premises.has_rows() && attempt.may_be_sent_back()
+        };
+        is_ahead && !self.joins_crowd(needs)
+    }
+
+    /// Its guesses were not at fault, so the second run may make some too.
+    pub(super) fn send_back(&self, keys: usize) -> EngineError {
+        self.state().attempt.gate.iter().for_each(|gate| gate.sent_back_after.set(Some(keys)));
+        self.fail(EngineError::Cascade)
+    }
+
     pub(super) fn joins_crowd(&self, needs: &[KeyLock]) -> bool {
         let is_sharing = self.state().attempt.premises.ranking == Ranking::Sharing;
         needs.iter().any(|(row, _, premise)| {
@@ -211,7 +252,8 @@ impl Transaction {
 
     pub(super) fn after_possible_wait(&self, reply: Option<&Reply>) {
         let queued = self.0.engine.cost(self.0.id).queued_locks;
-        let attempt = &mut self.state().attempt;
+        let State { attempt, buffer, .. } = &mut *self.state();
+        attempt.waits.expects_wait_within.take_if(|keys| buffer.slots().len() >= *keys);
         if attempt.waits.note_reply(reply, queued, attempt.is_in_chain()) {
             attempt.draws.leave_habit();
             attempt.waits.is_unrepeatable |=

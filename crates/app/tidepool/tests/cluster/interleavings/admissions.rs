@@ -52,8 +52,7 @@ impl Difference<'_> {
         }
         let was_busy =
             self.theirs.waits() || self.theirs.says("ERROR 55P03") || self.asks(&["SKIP LOCKED"]);
-        admission_of_fewer_locks(self.sent, self.waiter, self.increments)
-            .filter(|_| was_busy && !self.ours.waits())
+        admission_of_fewer_locks(self.sent).filter(|_| was_busy && !self.ours.waits())
     }
 
     /// The words by which the manual admits to it, if it does.
@@ -161,19 +160,10 @@ impl Difference<'_> {
 }
 
 /// The words by which the known issues admit that a row may be free now, though PostgreSQL would have it locked.
-pub fn admission_of_fewer_locks(
-    sent: &[Sent; 3],
-    waiter: Option<usize>,
-    increments: &str,
-) -> Option<&'static str> {
-    let commits = |it: &Sent| it.last.ends_with("COMMIT") || !it.all.contains("BEGIN ISOLATION");
-    if increments != "locked" && waiter.is_some_and(|it| commits(&sent[it])) {
-        Some("may hold none of its increments, inserts and foreign keys' parents while it waits")
-    } else if sent.iter().any(|it| it.has_waited_in_vain) {
-        Some("A row that no longer matches after the wait for it is not left locked")
-    } else {
-        None
-    }
+pub fn admission_of_fewer_locks(sent: &[Sent; 3]) -> Option<&'static str> {
+    let has_waited_in_vain = sent.iter().any(|it| it.has_waited_in_vain);
+    has_waited_in_vain
+        .then_some("A row that no longer matches after the wait for it is not left locked")
 }
 
 pub fn is_documented(words: &str) -> bool {

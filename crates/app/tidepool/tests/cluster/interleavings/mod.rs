@@ -138,7 +138,6 @@ fn compare_locks(
     random: &mut SmallRng,
     sent: &[Sent; 3],
     waiter: Option<usize>,
-    increments: &str,
 ) -> Result<(), String> {
     let may_be_closed = sent.iter().any(|it| DEFINING.iter().any(|part| it.all.contains(part)));
     for probe in probes::draw_probes(random, waiter.is_some()) {
@@ -148,7 +147,7 @@ fn compare_locks(
         let is_closed = may_be_closed && [&expected, &got].iter().any(|it| it[0] == "ERROR 55P03");
         let is_admitted = || {
             probes::finds_more_free(&got, &expected)
-                && admission_of_fewer_locks(sent, waiter, increments).is_some_and(is_documented)
+                && admission_of_fewer_locks(sent).is_some_and(is_documented)
         };
         if got != expected && !is_closed && !is_admitted() {
             return Err(format!("{probe}\nPostgreSQL: {expected:?}\ntidepool:   {got:?}"));
@@ -240,7 +239,7 @@ fn play(
             }
         }
         if grammar == Grammar::Wide {
-            let locks = compare_locks([&mut theirs, &mut ours], random, &sent, waiter, increments);
+            let locks = compare_locks([&mut theirs, &mut ours], random, &sent, waiter);
             locks.map_err(|difference| format!("{story}\n{PROBER}> {difference}"))?;
         }
     }
