@@ -19,7 +19,7 @@ token that its cluster has. Notes, fingerprints and claims still decide who may 
 ## What it costs
 
 Payday at 4,000 a second on three one-thread nodes, with assertions on, on four cores of a crowded machine. So only counts and CPU times mean anything, and **the cost at the peak is not measured.**
-`TIDEPOOL_SHORTCUTS=spool=on benchmarks/run unfollowed archived spooled` does that.
+`benchmarks/run unfollowed archived spooled` does that.
 
 | For a transfer | Runs | Bytes logged | Nodes' µs | Stores' µs |
 |---|---|---|---|---|
@@ -46,16 +46,18 @@ last moment: a stop just after the first commit loses that tick, and the whole i
 `testing/models/src/spool.rs` has kills, a spare, full stops, a scribe that was replaced, and a clone at a second site. It found no fault in the design, and fails without each of seven safeguards.
 It was written beside the code, not before it. The simulator checks only the floor: batches and shipping are tested with real processes.
 
+## What a second engineer found
+
+Random faults under load, on a directory and on a bucket: kills and pauses of the backup and its spare, of nodes and stores, orderly stops and power cuts. Each run kept one folder and one reading,
+and its standby ended with the same books. Restores to random times had every commit from before, and none from after. The only times that were refused lay within a power cut.
+
+Reading found two faults: [two machines' directories of one name](bugs/namesake-directory-passes-for-a-spare.md), and [a loss that made no leap](bugs/accepted-loss-does-not-end-a-series.md).
+The spool then became the only way, and holds, witnesses, bookmarks and the backlog were deleted.
+
 ## What is left
 
-- **Trace that stall, and have someone else try to break the spool.** With it on, the 15 earlier reproductions about restarts, clocks and places that were tried stay right.
-- **Turn it on,** and delete `commits.rs`, the backlog, `Holds`, `holds.rs` and `bookmarks.rs`. Tests that make a gap by a full stop, or that wait for empty logs beside a backup, need another way first: `backup --retire` makes a gap.
-  At least these assert the old behaviour: `a_new_series_starts_when_the_whole_cluster_restarts`, `a_time_at_which_the_backup_was_down...`, `a_backup_does_not_go_on_in_an_archive_that_has_lost_its_end`,
-  `both_outlast_a_cluster...`, `a_backup_that_dies_with_commits_in_its_memory...`, `the_status_says_that_logs...`, and most of `gaps.rs`, where some then pass without crossing a gap.
-  The known issue of a time during a full stop then goes too.
 - After a power cut under load, the last fifth of a second has no ticks, so a time during the outage is refused. The state is there, under the time of the restart.
 - A backup that is far behind merges on one thread, so it catches up no faster than it can follow.
-- `accept-loss` ends a series only if the epochs leap. Giving up stores that don't vote makes no leap.
 - **The switchover.** A step-down closes the epoch to writes, and waits for the cursor as a stopping node does. `Handover` and `Takeover` can be segments, since the next number admits one writer. The second site then
   needs a cursor of its own that names the first's last token, and the checks of a place must admit a paired cluster's id.
 - **The standby's lanes,** and slots that come along, are as they were.

@@ -156,16 +156,14 @@ mod tests {
     use tidepool_fuzz::decoder;
 
     use super::*;
-    use crate::{Mark, NodeStatus, Piece, StoreStatus, Witness};
+    use crate::{Mark, NodeStatus, Piece, StoreStatus};
 
     #[test]
     fn fuzz_questions_and_answers() {
         decoder::<Question>(drop);
         decoder(|status: StoreStatus| drop(status.obstacle()));
         decoder(|status: NodeStatus| status.waits.values().for_each(|it| _ = it.buckets().count()));
-        decoder::<(Mark, Witness, Vec<tidepool_node::HotPage>, Vec<tidepool_pgwire::Activity>)>(
-            drop,
-        );
+        decoder::<(Mark, Vec<tidepool_node::HotPage>, Vec<tidepool_pgwire::Activity>)>(drop);
         decoder(|piece: Piece| piece.rows.iter().for_each(drop));
     }
 

@@ -1,19 +1,17 @@
 //! The one stream of commits that backups, standbys and the change feed all rest on: every log, merged in commit order.
 
 use std::cell::Cell;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use tidepool_base::control::{Member, View};
-use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
+use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Timestamp};
 use tidepool_catalog::FeedKey;
 use tidepool_feed::LoggedChange;
 use tidepool_node::{LoggedWrite, LoggedWrites};
 
-use crate::bookmarks::{Bookmarks, LogExtents};
 use crate::{Operator, ServerError, StoreLinks};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -25,17 +23,11 @@ pub struct Logs {
     after: Timestamp,
     through: Timestamp,
     entries: Vec<Bytes>,
-    extents: LogExtents,
-    /// Unless it ends before the watermark.
-    pub bookmarks: Option<Bookmarks>,
 }
 
 struct OneLog {
-    name: Incarnation,
     through: Timestamp,
     entries: Vec<Bytes>,
-    /// From its first untrimmed entry to the first that may have a commit above `through`.
-    extent: RangeInclusive<LogIndex>,
 }
 
 impl Logs {
@@ -53,18 +45,13 @@ impl Logs {
         let former = former.map(|&log| read_former(operator, log));
         let (own, former) = tokio::try_join!(try_join_all(own), try_join_all(former))?;
         let through = own.iter().map(|it| it.through).fold(watermark, Timestamp::min);
-        let bookmarks = (through == watermark).then(|| Bookmarks {
-            members: own.iter().map(|it| (it.name, *it.extent.end())).collect(),
-            former: view.former.clone(),
-        });
-        let extents = own.iter().chain(&former).map(|it| (it.name, it.extent.clone())).collect();
         let entries = own.into_iter().chain(former).flat_map(|it| it.entries).collect();
-        Ok(Logs { after, through, entries, extents, bookmarks })
+        Ok(Logs { after, through, entries })
     }
 
     /// From what [`Self::into_records`] gave.
     pub(crate) fn of(records: Bytes, after: Timestamp, through: Timestamp) -> Logs {
-        Logs { after, through, entries: vec![records], extents: LogExtents::new(), bookmarks: None }
+        Logs { after, through, entries: vec![records] }
     }
 
     /// All as one entry, which may have some from outside its span, and whether they are only the spool's ticks.
@@ -77,11 +64,6 @@ impl Logs {
             }));
         }
         (records, has_only_ticks.get())
-    }
-
-    /// See [`Bookmarks::are_continued_by`].
-    pub fn continue_from(&self, bookmarks: &Bookmarks, view: &View) -> bool {
-        bookmarks.are_continued_by(&self.extents, view)
     }
 
     /// The watermark, or less for a reader that is far behind.
@@ -138,7 +120,7 @@ async fn read_member(
     after: Timestamp,
     through: Timestamp,
 ) -> Result<OneLog, ServerError> {
-    let mut log = OneLog { name: member.incarnation, through, entries: Vec::new(), extent: 0..=0 };
+    let mut log = OneLog { through, entries: Vec::new() };
     let (mut next, mut stores) = (Some(0), None);
     while let Some(from) = next {
         let excerpt = operator.log_excerpt(member, after, log.through, from).await?;
@@ -154,7 +136,6 @@ async fn read_member(
             log.entries.extend(entries.into_iter().map(thinned));
         }
         log.entries.extend(excerpt.entries.into_iter().map(thinned));
-        log.extent = excerpt.first_untrimmed..=excerpt.bookmark;
         (log.through, next) = (excerpt.through, excerpt.next);
     }
     Ok(log)
@@ -175,9 +156,7 @@ async fn read_former(operator: &Operator, log: Incarnation) -> Result<OneLog, Se
             other => unreachable!("a reader of logs was told {other:?}"),
         };
         let Some(from) = next else {
-            let end = stores.sealed_end(log).expect("it has been read");
-            let extent = end - all_entries.len() as u64..=end;
-            return Ok(OneLog { name: log, through: Timestamp::MAX, entries: all_entries, extent });
+            return Ok(OneLog { through: Timestamp::MAX, entries: all_entries });
         };
         stores.command(StorageCommand::ReadLog { log, from });
     }

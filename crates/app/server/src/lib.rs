@@ -8,7 +8,6 @@ mod adoption;
 mod advice;
 mod allocator;
 mod book;
-mod bookmarks;
 mod build;
 mod commits;
 mod error;
@@ -33,7 +32,6 @@ mod watcher;
 
 pub use allocator::Allocator;
 pub use book::StoreBook;
-pub use bookmarks::Bookmarks;
 pub use build::this_build;
 pub use commits::Logs;
 pub use error::ServerError;
@@ -57,6 +55,5 @@ pub use status::{
 pub use store::{Fingerprint, Recorder, run_store};
 pub use store_links::StoreLinks;
 pub use tidepool_base::ClusterId;
-pub use tidepool_node::Witness;
 pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

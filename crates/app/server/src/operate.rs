@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tidepool_base::{Format, StoreId};
 use tidepool_membership::{Command, State};
+use tidepool_store::outlook::{self, Risk};
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForNode, ForStore, ask_node, ask_store};
@@ -142,7 +143,10 @@ pub async fn accept_loss(
     // Numbers can have been forgotten if some voter has yet to recover them, or two did so from bad disks.
     let mut controls = remaining.iter().filter_map(|(_, status)| status.control.as_ref());
     let may_have_forgotten = is_for_bad_disks || controls.any(|it| it.waiting_for.is_some());
-    let leap = may_have_forgotten.then(|| rand::random::<u64>() | 1);
+    // The leap also tells backups and the feed that commits may be gone.
+    let status_of = |id| remaining.iter().find(|it| it.1.id == Some(id)).map(|it| &it.1.data);
+    let may_lose = !matches!(outlook::risk_without(&map, without, status_of), Risk::Nothing);
+    let leap = (may_have_forgotten || may_lose).then(|| rand::random::<u64>() | 1);
     // Those that already vote must hear of the leap before another's vote lets them lead.
     remaining.sort_by_key(|(_, status)| status.obstacle().is_some());
     for (address, _) in &remaining {

@@ -14,7 +14,7 @@ use tidepool_base::{
 use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, NetError, Party, Secret, Service};
-use tidepool_node::{HotPage, LogExcerpt, QueuedRow, Witness};
+use tidepool_node::{HotPage, LogExcerpt, QueuedRow};
 use tidepool_store_client::{Lane, StoreMap};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -44,10 +44,6 @@ pub(crate) enum Task {
     LastKey(TreeId, KeyRange),
     /// [`Mark`]
     Mark,
-    /// `Vec<Witness>`
-    HoldLogs { holder: u64, after: Timestamp },
-    /// `()`
-    ReleaseLogs { holder: u64, after: Timestamp },
     /// [`LogExcerpt`]
     LogExcerpt { after: Timestamp, through: Timestamp, from: LogIndex },
     /// `Option<bool>`, which is `None` if the cluster lacks some of the basis.
@@ -64,14 +60,10 @@ pub(crate) enum Task {
     ReadRows(Vec<RowKey>, Timestamp),
     /// `Result<bool, Refusal>`
     StoreFeed(tidepool_feed::Parcel),
-    /// `Vec<u64>`
-    LogHolders,
     /// `()`
     EndStaleSessions,
     /// `()`, once that member, which the asker can't reach, has obeyed.
     PassOn(Member, Order),
-    /// `Vec<HoldReport>`
-    Holds,
     /// `Vec<String>`
     CheckTable { database: ObjectId, table: ObjectId },
     /// `bool`: whether the node is waiting for more, in order to stop.
@@ -87,8 +79,8 @@ pub(crate) enum Task {
 /// What `backup --follow` keeps telling every node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Shipped {
-    /// A hash of its name.
-    pub place: u32,
+    /// Of its cursor.
+    pub tag: u32,
     /// The place has stored every commit up to this.
     pub through: Timestamp,
     pub goes_on: bool,
@@ -306,24 +298,6 @@ impl Operator {
         self.ask_any(Task::Mark).await
     }
 
-    pub async fn hold_logs(
-        &self,
-        member: &Member,
-        holder: u64,
-        after: Timestamp,
-    ) -> Result<Vec<Witness>, ServerError> {
-        self.ask(member, Task::HoldLogs { holder, after }, READ_PATIENCE).await
-    }
-
-    pub async fn release_logs(
-        &self,
-        member: &Member,
-        holder: u64,
-        after: Timestamp,
-    ) -> Result<(), ServerError> {
-        self.ask(member, Task::ReleaseLogs { holder, after }, READ_PATIENCE).await
-    }
-
     /// Says whether some node is waiting for more. A silent one does not hold up the others' news.
     pub async fn tell_shipped(&self, shipped: Shipped) -> Result<bool, ServerError> {
         let members = self.options.book().recent_state(&self.secret).await?.view.members;
@@ -354,10 +328,6 @@ impl Operator {
         let answer: Option<_> =
             self.ask_next(Task::AmendSpool(amendment, changes), READ_PATIENCE).await?;
         answer.ok_or(ServerError::NoRoom)
-    }
-
-    pub async fn log_holders(&self, member: &Member) -> Result<Vec<u64>, ServerError> {
-        self.ask(member, Task::LogHolders, READ_PATIENCE).await
     }
 
     pub async fn log_excerpt(

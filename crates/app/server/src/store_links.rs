@@ -102,10 +102,6 @@ impl StoreLinks {
         Err(ServerError::Refused(reason))
     }
 
-    pub fn sealed_end(&self, log: Incarnation) -> Option<LogIndex> {
-        self.client.sealed_end(log)
-    }
-
     /// The first few of some durable entries of a log that is still in use, and where to go on. Trimmed ones are left out.
     pub async fn read_log(
         &mut self,

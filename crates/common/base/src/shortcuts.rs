@@ -122,9 +122,6 @@ shortcuts! {
     /// A recovery opens before it has read the lost pages, and keeps the outlines. With history beyond the caches that saves
     /// seconds. It is off until someone other than its author has tried to break it. See `journal/lazy-replay.md`.
     LazyReplay = lazy_replay, OFF, Live;
-    /// `tidepool backup` has the cluster keep its commits, so that it needs no new reading after an absence or a full stop.
-    /// It is off until someone other than its author has tried to break it. See `journal/the-spool.md`.
-    Spool = spool, OFF, AtStart;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

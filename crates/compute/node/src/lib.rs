@@ -43,5 +43,5 @@ pub use crate::transport::mailbox::Posted;
 pub use crate::transport::section::Kind;
 pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};
-pub use wal::archive::{HoldReport, Holds, LogExcerpt, Witness};
+pub use wal::archive::LogExcerpt;
 pub use wal::retention::{FeedInquiry, Pressure};

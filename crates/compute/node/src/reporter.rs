@@ -8,12 +8,10 @@ use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
 use crate::transport::message::{Report, Round};
 use crate::wal::TrimMarks;
-use crate::wal::archive::Holds;
 use crate::wal::retention::{Pressure, Retention, scribe};
 
 #[derive(Default)]
 pub struct Reporter {
-    pub holds: Holds,
     pub retention: Retention,
     pub spooling: Retention,
     pub pressure: Pressure,
@@ -58,8 +56,6 @@ impl Reporter {
         self.waits =
             shard.cache.report_waits(shard.patience.for_stall(shard.config.round_interval));
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
-        let [held_after, stored_after] =
-            self.holds.limits(shard.now, shard.standing.lease_until, round, saved_through);
         let is_scribe = shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me);
         let [needed_after, spooled_through] = [&mut self.retention, &mut self.spooling].map(|it| {
             if is_scribe {
@@ -70,12 +66,12 @@ impl Reporter {
         });
         self.pressure = Pressure::of(spooled_through, saved_through, round);
         let held_after = match self.pressure {
-            Pressure::None => held_after.min(spooled_through),
-            Pressure::Shelving | Pressure::Overflowing => held_after,
+            Pressure::None => spooled_through,
+            Pressure::Shelving | Pressure::Overflowing => Timestamp::MAX,
         };
         let stored_after = match planted!(spool_lets_shelved_entries_go) {
-            true => stored_after,
-            false => stored_after.min(spooled_through),
+            true => Timestamp::MAX,
+            false => spooled_through,
         };
         let prunable = installed_through.min(if planted!(feed_holds_no_versions) {
             Timestamp::MAX

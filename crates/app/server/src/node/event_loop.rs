@@ -120,7 +120,6 @@ async fn run(
         spawn_local(super::spool::keep(process.clone(), engine.clone()));
         spawn_local(super::standby::review_at_each_join(process.clone(), engine.clone()));
         spawn_local(super::standby::keep_reporting(process.clone(), engine.clone()));
-        spawn_local(super::holds::inherit_at_each_join(process.clone(), engine.clone()));
         spawn_local(super::prepared::keep_watching(process.clone(), engine.clone()));
     }
     let links = Links::start(process.clone(), hub.clone(), main_loop);

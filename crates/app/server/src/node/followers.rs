@@ -11,12 +11,12 @@ use tidepool_base::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Process;
-use crate::{Operator, Shipped, Spool};
+use crate::{Operator, Shipped};
 
 const POLL: Duration = Duration::from_millis(10);
 /// A backup that runs speaks several times a second.
 const SILENCE: Duration = Duration::from_secs(3);
-/// One that has been silent for this long is not even mentioned.
+/// One that has been silent for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(600);
 const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// `tidepool down` waits a little longer.
@@ -24,27 +24,27 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Followers {
-    by_place: BTreeMap<u32, (Shipped, Instant)>,
+    by_tag: BTreeMap<u32, (Shipped, Instant)>,
     is_waiting: bool,
 }
 
 impl Followers {
     /// Says whether the backup is being waited for.
     pub fn hear(&mut self, shipped: Shipped) -> bool {
-        self.by_place.retain(|_, (_, heard)| heard.elapsed() < MEMORY);
-        self.by_place.insert(shipped.place, (shipped, Instant::now()));
+        self.by_tag.retain(|_, (_, heard)| heard.elapsed() < MEMORY);
+        self.by_tag.insert(shipped.tag, (shipped, Instant::now()));
         self.is_waiting
     }
 
     /// How far the hindmost of those that are running has come.
     fn least_running(&self) -> Option<Timestamp> {
         let running =
-            self.by_place.values().filter(|(it, heard)| it.goes_on && heard.elapsed() < SILENCE);
+            self.by_tag.values().filter(|(it, heard)| it.goes_on && heard.elapsed() < SILENCE);
         running.map(|(it, _)| it.through).min()
     }
 
-    fn any_lacks(&self, goal: Timestamp) -> bool {
-        self.by_place.values().any(|(it, heard)| it.through < goal && heard.elapsed() < MEMORY)
+    fn through(&self, tag: u32) -> Option<Timestamp> {
+        self.by_tag.get(&tag).map(|it| it.0.through)
     }
 }
 
@@ -52,15 +52,17 @@ impl Process {
     /// For when no client is left.
     pub(super) async fn await_backups(&self) {
         let began = Instant::now();
-        let is_unheard = || self.followers.lock().by_place.is_empty();
         let spool = timeout(SILENCE, self.operator().spool()).await.ok().and_then(Result::ok);
-        let Spool { cursors, held, .. } = spool.unwrap_or_default();
-        let cursors = Vec::from_iter(cursors.into_values().filter(|it| !it.lapses()));
+        let is_known = spool.is_some();
+        let mut cursors = spool.unwrap_or_default().cursors;
+        cursors.retain(|_, it| !it.lapses());
+        let through = |tag| self.followers.lock().through(tag);
         if !cursors.is_empty() {
             timeout(SILENCE, self.operator().tick()).await.ok();
         }
-        let may_run = !held.is_empty() || cursors.iter().any(|it| it.runner.is_some());
-        while may_run && is_unheard() && began.elapsed() < SILENCE {
+        let is_unheard =
+            || cursors.iter().any(|(&tag, it)| it.runner.is_some() && through(tag).is_none());
+        while is_unheard() && began.elapsed() < SILENCE {
             sleep(POLL).await;
         }
         let is_any_running = self.followers.lock().least_running().is_some();
@@ -83,8 +85,11 @@ impl Process {
             }
             sleep(POLL).await;
         }
-        if is_unheard() && (may_run || !cursors.is_empty()) || self.followers.lock().any_lacks(goal)
-        {
+        let tags: Vec<u32> = match is_known {
+            true => cursors.into_keys().collect(),
+            false => self.followers.lock().by_tag.keys().copied().collect(),
+        };
+        if tags.into_iter().any(|tag| through(tag) < Some(goal)) {
             tracing::warn!(
                 "the archive may lack the last commits, since its backup is not running"
             );

@@ -21,7 +21,6 @@ mod event_loop;
 mod feed;
 mod followers;
 mod holders;
-mod holds;
 mod hub;
 mod leaving;
 mod links;
@@ -93,8 +92,6 @@ pub(crate) struct Process {
     prefault: prefault::Prefault,
     prepared: Mutex<prepared::Census>,
     ways_back: Mutex<feed::WaysBack>,
-    /// The last of its incarnations that has taken over the holds on the logs.
-    heir_of_holds: Mutex<Option<tidepool_base::Incarnation>>,
     spool: Mutex<spool::Gauges>,
     /// Whether the last batch that it made had nothing but ticks.
     was_spool_idle: Mutex<bool>,
@@ -201,7 +198,6 @@ impl Process {
             prefault: prefault::Prefault::default(),
             prepared: Mutex::default(),
             ways_back: Mutex::default(),
-            heir_of_holds: Mutex::default(),
             spool: Mutex::default(),
             was_spool_idle: Mutex::default(),
             followers: Mutex::default(),

@@ -231,10 +231,7 @@ impl Monitored for Process {
         let of_lease = self.supervisor.lock().obstacle(now());
         let of_shard = |hub: &Arc<Hub>| hub.input(|core, now| core.shard.obstacle(now));
         let demotion = self.supervisor.lock().demotion();
-        of_lease
-            .or(demotion)
-            .or_else(|| self.hubs.iter().find_map(of_shard))
-            .or_else(|| self.obstacle_of_holds())
+        of_lease.or(demotion).or_else(|| self.hubs.iter().find_map(of_shard))
     }
 
     fn is_winding_down(&self) -> bool {

@@ -57,18 +57,6 @@ pub(super) async fn perform(
             reply(link, worker.verifier_of(&user).await.map_err(Into::into)).await
         }
         Task::Mark => reply(link, tasks.mark().await).await,
-        Task::HoldLogs { holder, after } => {
-            reply(link, tasks.with_live(|node, now| node.hold_logs(now, holder, after))).await;
-        }
-        Task::Holds => {
-            let reports = |node: &mut LiveShard, now| {
-                node.counted_holds(now).map_or(Vec::new(), |holds| holds.reports(now, me))
-            };
-            reply(link, tasks.with_live(reports)).await;
-        }
-        Task::ReleaseLogs { holder, after } => {
-            reply(link, tasks.with_live(|node, _| node.release_logs(holder, after))).await;
-        }
         Task::Shipped(shipped) => {
             let is_waiting = tasks.process.followers.lock().hear(shipped);
             reply(link, Ok(is_waiting)).await
@@ -88,7 +76,6 @@ pub(super) async fn perform(
             })
             .await
         }
-        Task::LogHolders => reply(link, tasks.with_live(|node, _| node.log_holders())).await,
         Task::LogExcerpt { after, through, from } => {
             reply(link, tasks.with_live(|node, _| node.log_excerpt(after, through, from))).await;
         }

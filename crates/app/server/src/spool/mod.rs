@@ -9,7 +9,7 @@
 
 mod batch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Timestamp, TreeId};
@@ -33,8 +33,6 @@ pub struct Spool {
     reels: Vec<Reel>,
     /// Those that no one needs or writes, until they are dropped.
     pub(crate) spent: Vec<TreeId>,
-    /// The places whose backup follows without a cursor, and has not left in good order. Nothing is kept for them, but a node that stops knows of them.
-    pub held: BTreeSet<u32>,
 }
 
 impl FeedRow for Spool {}
@@ -67,7 +65,7 @@ pub struct Cursor {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
-    /// A hash of its name.
+    /// A hash of its name. Directories on two machines may share that.
     pub place: u32,
     pub is_followed: bool,
     pub budget_bytes: u64,
@@ -75,11 +73,12 @@ pub struct Terms {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Amendment {
-    /// Refused if the place has a followed cursor that is not among those `replaced`.
+    /// Refused if the place has a followed cursor that is not among those `known`.
     Begin {
         tag: u32,
         runner: u64,
         terms: Terms,
+        known: Vec<u32>,
         replaced: Vec<u32>,
     },
     /// For a process that goes on from the place's last segment.
@@ -130,15 +129,15 @@ pub enum Amendment {
         previous: Option<(TreeId, Timestamp)>,
     },
     Forget(Vec<TreeId>),
-    Hold {
-        place: u32,
-        goes_on: bool,
-    },
 }
 
 impl Cursor {
     pub fn lapses(&self) -> bool {
         self.is_in_doubt || !self.terms.is_followed
+    }
+
+    pub fn shares_name_with(&self, terms: &Terms) -> bool {
+        self.terms.is_followed && self.terms.place == terms.place
     }
 
     pub fn has_pledged(&self, token: u64) -> bool {
@@ -200,8 +199,8 @@ impl Spool {
     /// `None` if it is refused.
     pub(crate) fn amended(mut self, amendment: Amendment) -> Option<Spool> {
         match amendment {
-            Amendment::Begin { tag, runner, terms, replaced } => {
-                self.begin(tag, runner, terms, &replaced)?
+            Amendment::Begin { tag, runner, terms, known, replaced } => {
+                self.begin(tag, runner, terms, &known, &replaced)?
             }
             Amendment::Take { tag, runner, terms, token, stored } => {
                 let cursor = self.cursors.get_mut(&tag)?;
@@ -241,8 +240,6 @@ impl Spool {
                 }
                 self.through = through;
             }
-            Amendment::Hold { place, goes_on: true } => _ = self.held.insert(place),
-            Amendment::Hold { place, goes_on: false } => _ = self.held.remove(&place),
             Amendment::Forget(trees) => self.spent.retain(|it| !trees.contains(it)),
         }
         let hindmost = self.hindmost().unwrap_or(Timestamp::MAX);
@@ -250,19 +247,25 @@ impl Spool {
         Some(self)
     }
 
-    fn begin(&mut self, tag: u32, runner: u64, terms: Terms, replaced: &[u32]) -> Option<()> {
-        if let Some(known) = self.cursors.get(&tag) {
-            return (known.runner == Some(runner)).then_some(());
+    fn begin(
+        &mut self,
+        tag: u32,
+        runner: u64,
+        terms: Terms,
+        known: &[u32],
+        replaced: &[u32],
+    ) -> Option<()> {
+        if let Some(own) = self.cursors.get(&tag) {
+            return (own.runner == Some(runner)).then_some(());
         }
         for (other, cursor) in self.cursors.iter_mut().filter(|_| terms.is_followed) {
             if replaced.contains(other) {
                 cursor.is_in_doubt = true;
-            } else if cursor.terms.is_followed && cursor.terms.place == terms.place {
+            } else if cursor.shares_name_with(&terms) && !known.contains(other) {
                 return None;
             }
         }
         self.cursors.retain(|other, it| it.gap.is_none() || !replaced.contains(other));
-        self.held.retain(|&place| place != terms.place || !terms.is_followed);
         let (stored, pledges, runner) = (Timestamp::ZERO, Vec::new(), Some(runner));
         let cursor =
             Cursor { terms, stored, runner, beats: 0, pledges, is_in_doubt: true, gap: None };
@@ -282,7 +285,8 @@ mod tests {
     const TERMS: Terms = Terms { place: 1, is_followed: true, budget_bytes: 1 << 20 };
 
     fn begun_at(snapshot: u64) -> Spool {
-        let begin = Amendment::Begin { tag: 1, runner: 7, terms: TERMS, replaced: Vec::new() };
+        let (known, replaced) = Default::default();
+        let begin = Amendment::Begin { tag: 1, runner: 7, terms: TERMS, known, replaced };
         let mut spool = Spool::default().amended(begin).unwrap();
         assert_eq!(spool.floor(), Some(Timestamp::ZERO));
         spool.start_new_cursors(Timestamp(snapshot));

@@ -2,6 +2,8 @@
 
 use tidepool_testbed::{eventually, rows, succeed};
 
+use crate::archives::{followed, stop};
+use crate::backups::files;
 use crate::start;
 
 #[test]
@@ -36,4 +38,16 @@ fn a_missing_store_and_two_empty_disks_are_given_up_apart() {
     cluster.restart("node0");
     cluster.wait_until_ready("node0");
     assert_eq!(rows(&mut cluster.connect(0), "SELECT n FROM t"), ["1"]);
+}
+
+#[test]
+fn a_series_ends_when_stores_that_do_not_vote_may_have_taken_commits_along() {
+    let cluster = start("--stores 6 --nodes 1 --threads 1");
+    let archive = cluster.scratch().join("archive");
+    stop(followed(&cluster, &archive));
+    ["store4", "store5"].into_iter().for_each(|store| cluster.kill(store));
+    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "4,5"]));
+    cluster.up();
+    stop(followed(&cluster, &archive));
+    assert_eq!(files(&archive).len(), 2);
 }

@@ -99,8 +99,9 @@ fn a_backup_does_not_go_on_in_an_archive_that_has_lost_its_end() {
     succeed(Command::new("cp").arg("-r").args([archive.path(), &short]));
     let first = followed(&cluster, archive.path());
     rows(teller, "INSERT INTO payments VALUES (1)");
-    eventually("the logs are trimmed", || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    wait_for_the_archive(archive.path());
     stop(followed(&cluster, &short));
+    assert_eq!(files(&short).len(), 2);
     assert_eq!(rows(&mut restore(&short, &[]).connect(0), "TABLE payments"), ["1"]);
 
     wait_for_the_archive(archive.path());
@@ -235,7 +236,7 @@ fn a_backup_that_runs_beside_a_restore_does_not_pass_for_one_of_its_rows() {
     let (archive, copy) = (first.scratch().join("archive"), second.scratch().join("copy"));
     rows(&mut first.connect(0), "CREATE TABLE ledger AS SELECT 1");
     succeed(first.tidepool(&["backup", "--to"]).arg(&archive));
-    // Then its node need not join again, and keeps its hold on the logs.
+    // Then its node need not join again.
     second.terminate("node0");
     second.up();
     let mut early = followed(&second, &copy);
@@ -343,17 +344,14 @@ fn a_restore_does_not_repeat_the_deletions_of_transaction_ids() {
 }
 
 #[test]
-fn a_time_at_which_the_backup_was_down_is_refused_with_the_nearest_ones() {
+fn a_time_at_which_the_backup_was_down_is_restored() {
     let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
     stop(followed(&cluster, archive.path()));
     rows(&mut cluster.connect(0), "CREATE TABLE payments AS SELECT 1; COMMIT; SELECT pg_sleep(1)");
     let moment = now();
+    rows(&mut cluster.connect(0), "INSERT INTO payments VALUES (2)");
     stop(followed(&cluster, archive.path()));
-    let mut command = cluster.tidepool(&["restore", "--dry-run", "--at", &moment, "--from"]);
-    let refusal = fail(command.arg(archive.path()));
-    assert!(refusal.contains("no moment shortly before"), "{refusal}");
-    let later = refusal.trim().rsplit(' ').next().unwrap();
-    let restored = restore(archive.path(), &["--at", later]);
+    let restored = restore(archive.path(), &["--at", &moment]);
     assert_eq!(rows(&mut restored.connect(0), "TABLE payments"), ["1"]);
 }
 

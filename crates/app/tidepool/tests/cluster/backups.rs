@@ -80,18 +80,16 @@ fn the_archive_misses_nothing_when_nodes_die_and_leave() {
 }
 
 #[test]
-fn a_new_series_starts_when_the_whole_cluster_restarts() {
+fn the_series_goes_on_when_the_whole_cluster_restarts() {
     let (cluster, archive) = (start_with_bank("--nodes 2", 1000), tempfile::tempdir().unwrap());
     let mut backup = follow(&cluster, archive.path());
     backup.output_line();
     cluster.kill_all();
     cluster.up();
     Load::start(&cluster, "--clients 4 --seconds 1").finish();
-    backup.output_line();
-    wait_for_the_archive(archive.path());
-    drop(backup);
+    crate::archives::stop(backup);
 
-    assert_eq!(files(archive.path()).len(), 2);
+    assert_eq!(files(archive.path()).len(), 1);
     let restored = restore(archive.path(), &[]);
     assert_eq!(rows(&mut restored.connect(0), BOOKS), rows(&mut cluster.connect(0), BOOKS));
 }
@@ -195,7 +193,7 @@ fn a_restore_can_stop_within_a_segment() {
 }
 
 #[test]
-fn a_bulk_load_waits_for_the_archive_and_ordinary_commits_do_not() {
+fn neither_a_bulk_load_nor_ordinary_commits_wait_for_a_backup_that_stands_still() {
     let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
     let (mut loader, teller) = (cluster.connect(0), &mut cluster.connect(0));
     rows(teller, "CREATE TABLE ticks (n int)");
@@ -207,15 +205,12 @@ fn a_bulk_load_waits_for_the_archive_and_ordinary_commits_do_not() {
         rows(&mut loader, &format!("CREATE TABLE day AS {fill}"));
         rows(&mut loader, &format!("CREATE TEMP TABLE scratch AS {fill}"));
     });
-    let logged = || cluster.metric("tidepool_untrimmed_log_bytes");
-    eventually("the load has filled its share", || logged() > f64::from(32 << 20));
     for _ in 0..30 {
         rows(teller, "INSERT INTO ticks VALUES (1); SELECT pg_sleep(0.1)");
     }
-    backup.resume();
     loading.join().unwrap();
-    wait_for_the_archive(archive.path());
-    drop(backup);
+    backup.resume();
+    crate::archives::stop(backup);
 
     assert_eq!(files(archive.path()).len(), 1, "the first series went on throughout");
     let counts = "SELECT count(*) FROM day; SELECT count(*) FROM ticks";

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use tidepool_base::Timestamp;
 use tidepool_testbed::{eventually, rows};
 
 use crate::archives::{followed, operator_of};
+use crate::backups::{restore, wait_for_the_archive};
 use crate::standby::eventually_has;
 use crate::start;
 use crate::takeovers::standing_by;
@@ -25,7 +27,10 @@ fn both_outlast_a_cluster_that_is_away_for_over_a_minute() {
     assert!(!stopped.has_output_line());
     second.up();
     third.up();
-    assert!(backup.output_line().contains("is complete"));
+    rows(&mut third.connect(0), "CREATE TABLE payments AS SELECT 2");
+    wait_for_the_archive(&other);
+    assert!(!backup.has_ended());
+    assert_eq!(rows(&mut restore(&other, &[]).connect(0), "TABLE payments"), ["2"]);
     eventually_has(&mut second.connect(0), "TABLE payments", &["1".into()]);
 }
 
@@ -39,7 +44,8 @@ fn a_request_to_a_silent_node_ends_with_its_eviction() {
     cluster.pause("store2");
     cluster.pause("node1");
     eventually("a request ends for that reason, and not by a timeout", || {
-        let answer = runtime.block_on(operator.log_holders(silent));
+        let answer =
+            runtime.block_on(operator.log_excerpt(silent, Timestamp::MAX, Timestamp::MAX, 0));
         answer.is_err_and(|error| error.to_string().contains("has left the cluster"))
     });
     cluster.resume("store2");

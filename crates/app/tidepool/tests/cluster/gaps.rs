@@ -1,7 +1,7 @@
 //! An archive has few gaps, and a standby goes on across them.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
 
@@ -33,8 +33,10 @@ fn prepare(bank: &Cluster, name: &str, first: u32) {
     rows(&mut bank.connect(0), &format!("{SPILLING}; {update}; PREPARE TRANSACTION '{name}'"));
 }
 
-fn full_stop(bank: &Cluster, backup: Background) {
+/// The next backup starts a new series.
+pub fn break_off(bank: &Cluster, backup: Background, archive: &Path) {
     stop(backup);
+    succeed(bank.tidepool(&["backup", "--retire", "--to"]).arg(archive));
     bank.down();
     bank.up();
 }
@@ -61,7 +63,7 @@ fn a_standby_goes_on_in_a_new_series_and_shows_nothing_in_between() {
         prepare(&first, name, id);
     }
     let before = rows(&mut first.connect(0), DIGEST);
-    full_stop(&first, backup);
+    break_off(&first, backup, &archive);
     let teller = &mut first.connect(0);
     for statement in [
         "COMMIT PREPARED 'commits'",
@@ -106,7 +108,7 @@ fn a_crossing_that_was_cut_short_leaves_no_trace_and_a_promotion_can_make_anothe
     let before = rows(&mut first.connect(0), DIGEST);
     let mut readers = heirs.each_ref().map(|heir| heir.connect(0));
     readers.iter_mut().for_each(|reader| _ = rows(reader, "BEGIN; TABLE doomed"));
-    full_stop(&first, backup);
+    break_off(&first, backup, &archive);
     rows(
         &mut first.connect(0),
         "DROP TABLE doomed; UPDATE accounts SET balance = 0 WHERE id < 900",
@@ -119,7 +121,7 @@ fn a_crossing_that_was_cut_short_leaves_no_trace_and_a_promotion_can_make_anothe
         });
     }
     drop(standbys);
-    full_stop(&first, backup);
+    break_off(&first, backup, &archive);
     rows(&mut first.connect(0), "UPDATE accounts SET balance = id WHERE id < 500");
     stop(followed(&first, &archive));
 
@@ -180,7 +182,7 @@ fn without_its_old_series_a_standby_crosses_only_to_one_with_all_its_commits() {
     drop(standby);
 
     // A full stop takes the clone's timestamps past the standby's.
-    full_stop(&clone, followed(&clone, &clones));
+    break_off(&clone, followed(&clone, &clones), &clones);
     stop(followed(&clone, &clones));
     let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&clones));
     assert!(refusal.contains("has a gap") && refusal.contains("the right place"), "{refusal}");
@@ -221,7 +223,7 @@ fn a_promotion_needs_consent_while_commits_reach_a_new_series() {
     let archive = first.scratch().join("archive");
     let backup = followed(&first, &archive);
     drop(standing_by(&second, &archive));
-    full_stop(&first, backup);
+    break_off(&first, backup, &archive);
     let _backup = followed(&first, &archive);
     assert_is_in_use(&first, &second, &archive);
 }
@@ -254,7 +256,7 @@ fn a_promotion_needs_consent_while_an_idle_first_site_is_still_reading_its_rows(
     let archive = first.scratch().join("archive");
     let backup = followed(&first, &archive);
     drop(standing_by(&second, &archive));
-    full_stop(&first, backup);
+    break_off(&first, backup, &archive);
     let fill = "SELECT repeat('x', 500000) FROM generate_series(1, 120)";
     rows(&mut first.connect(0), &format!("CREATE TABLE payments AS {fill}"));
     let mut slow = first.tidepool(&["backup", "--follow", "--mib-per-second", "1", "--to"]);
@@ -308,7 +310,7 @@ fn a_standby_crosses_a_gap_in_which_a_large_transactions_rows_change_twice() {
         run(before);
         let backup = followed(&first, &archive);
         drop(standing_by(&second, &archive));
-        full_stop(&first, backup);
+        break_off(&first, backup, &archive);
         run(within);
         let backup = followed(&first, &archive);
         run(after);
@@ -328,9 +330,6 @@ fn neither_commits_nor_the_archive_give_way_when_the_logs_fill_while_the_backup_
             INSERT INTO documents SELECT generate_series(0, 15); CREATE TABLE edits (id int, number int)";
         rows(&mut cluster.connect(0), schema);
         stop(followed(&cluster, &archive));
-        let (operator, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
-        let shard = runtime.block_on(operator.view()).unwrap().members.remove(0);
-        let stopped = Instant::now();
         // Each log gets 80 MB of ordinary commits.
         side_by_side(0..16, |id| {
             let edits = format!(
@@ -341,13 +340,9 @@ fn neither_commits_nor_the_archive_give_way_when_the_logs_fill_while_the_backup_
             );
             rows(&mut cluster.connect(id % 2), &edits);
         });
-        // On a crowded machine, the backup may be away for longer than it is waited for.
-        let is_in_time = || stopped.elapsed() < Duration::from_secs(25);
-        let holders = runtime.block_on(operator.log_holders(&shard)).unwrap();
-        assert!(holders.len() == 1 || !is_in_time());
         victim.into_iter().for_each(|victim| cluster.kill(victim));
         let backup = followed(&cluster, &archive);
-        assert!(files(&archive).len() == 1 || !is_in_time());
+        assert_eq!(files(&archive).len(), 1);
         stop(backup);
         let state = "SELECT count(*), sum(number) FROM edits; SELECT md5(body) FROM documents";
         let expected = rows(&mut cluster.connect(0), state);
@@ -386,7 +381,7 @@ fn all_nodes_can_be_evicted_at_once_and_join_again() {
 fn the_first_node_to_join_again_need_not_have_been_the_last_to_be_evicted() {
     let cluster = start("--nodes 2 --threads 1");
     let archive = cluster.scratch().join("archive");
-    let mut backup = followed(&cluster, &archive);
+    let _backup = followed(&cluster, &archive);
     let (operator, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
     let await_members = |count| {
         let has_them =
@@ -399,9 +394,8 @@ fn the_first_node_to_join_again_need_not_have_been_the_last_to_be_evicted() {
     cluster.pause("node1");
     await_members(0);
     cluster.resume("node0");
-    let is_verdict = |line: String| line.contains("holds the logs") || line.contains("new series");
     await_members(1);
-    while !is_verdict(backup.error_line()) {}
+    wait_for_the_archive(&archive);
     cluster.resume("node1");
     await_members(2);
     wait_for_the_archive(&archive);
@@ -410,7 +404,7 @@ fn the_first_node_to_join_again_need_not_have_been_the_last_to_be_evicted() {
 
 /// Without most stores, the nodes have no leases. With most but not the logs' own, they have leases and can't commit.
 #[test]
-fn the_archive_outlasts_an_outage_that_is_longer_than_a_hold() {
+fn the_archive_outlasts_a_long_outage() {
     let cases = [
         ("", "store1 store2"),
         ("", "store0 store1 store2"),

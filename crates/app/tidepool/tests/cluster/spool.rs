@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
-use crate::archives::{clone_of, now, stop};
+use crate::archives::{clone_of, followed, now, stop};
 use crate::backups::{BOOKS, files, restore, wait_for_the_archive};
 use crate::standby::{Bucket, eventually_has};
 use crate::takeovers::standing_by;
-use crate::{Load, start, start_with_bank};
+use crate::{Load, TIDEPOOL, start, start_with_bank};
 
 const NOISE: &str =
     "SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 100000) n GROUP BY n % 100";
 
 fn spooling(cluster: &Cluster, flags: &[&str]) -> Command {
     let mut command = cluster.tidepool(&["backup"]);
-    command.env("TIDEPOOL_SHORTCUTS", "spool=on").args(flags).arg("--to");
+    command.args(flags).arg("--to");
     command
 }
 
@@ -25,10 +25,6 @@ fn running(command: &mut Command) -> Background {
     let mut backup = Background::start(command);
     backup.output_line();
     backup
-}
-
-fn followed(cluster: &Cluster, to: &Path) -> Background {
-    running(spooling(cluster, &["--follow"]).arg(to))
 }
 
 fn shop(nodes: &str) -> (Cluster, PathBuf) {
@@ -209,33 +205,6 @@ fn a_clone_that_has_gone_on_in_the_series_is_not_mixed_with_the_original() {
 }
 
 #[test]
-fn commits_that_fill_the_logs_go_on_and_are_all_kept() {
-    let (shop, archive) = shop("--nodes 2 --threads 1");
-    let schema = "CREATE TABLE documents (id int PRIMARY KEY, body text);
-        INSERT INTO documents SELECT generate_series(0, 15)";
-    rows(&mut shop.connect(0), schema);
-    drop(followed(&shop, &archive));
-    // Each log gets 80 MB of ordinary commits.
-    crate::copies::side_by_side(0..16, |id| {
-        let edits = format!(
-            "DO $$ BEGIN FOR n IN 1..334 LOOP
-                UPDATE documents SET body = repeat(md5(n::text), 940) WHERE id = {id};
-                INSERT INTO payments VALUES (n); COMMIT;
-             END LOOP; END $$"
-        );
-        rows(&mut shop.connect(id % 2), &edits);
-    });
-    shop.kill("node1");
-    stop(followed(&shop, &archive));
-    assert_is_unbroken(&archive);
-    let state = "SELECT count(*), sum(id) FROM payments; SELECT md5(body) FROM documents";
-    assert_eq!(
-        rows(&mut restore(&archive, &[]).connect(0), state),
-        rows(&mut shop.connect(0), state)
-    );
-}
-
-#[test]
 fn a_site_that_is_lost_before_its_spool_is_empty_is_given_up_only_with_consent() {
     let ((shop, archive), heir) = (shop("--nodes 1"), start("--nodes 1"));
     let backup = followed(&shop, &archive);
@@ -264,4 +233,27 @@ fn two_backups_that_start_together_make_one_series() {
     wait_for_the_archive(&archive);
     assert_is_unbroken(&archive);
     assert!(!both.iter_mut().any(Background::has_ended));
+}
+
+#[test]
+fn directories_of_one_name_on_two_machines_are_two_places() {
+    let (shop, archive) = shop("--nodes 1");
+    let disks = ["one", "two"].map(|name| shop.scratch().join(name));
+    disks.iter().chain([&archive]).for_each(|it| std::fs::create_dir(it).unwrap());
+    let on = |disk: &Path, flag| {
+        let mut command = shop.command("unshare");
+        let script = r#"mount --bind "$0" "$1" && exec "$2" backup "$3" --to "$1" --dir "$4""#;
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(disk).arg(&archive);
+        command.args([TIDEPOOL, flag]).arg(shop.dir());
+        command
+    };
+    let [one, two] = disks.each_ref().map(|disk| running(&mut on(disk, "--follow")));
+    pay(&shop, 2);
+    stop(two);
+    succeed(&mut on(&disks[1], "--retire"));
+    pay(&shop, 3);
+    stop(one);
+    assert_is_unbroken(&disks[0]);
+    assert_eq!(payments(&restore(&disks[0], &[])), ["1", "2", "3"]);
+    assert_eq!(payments(&restore(&disks[1], &[])), ["1", "2"]);
 }

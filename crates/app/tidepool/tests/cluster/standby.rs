@@ -56,7 +56,7 @@ impl Bucket {
 }
 
 #[test]
-fn a_standby_catches_up_after_an_outage_that_is_longer_than_the_logs_are_held() {
+fn a_standby_catches_up_after_a_long_outage_of_the_place() {
     let (first, second) = (start_with_bank("--nodes 2", 1000), start("--nodes 1"));
     let bucket = Bucket::start(&second);
     let link = Relay::to(&bucket.address);
@@ -77,7 +77,7 @@ fn a_standby_catches_up_after_an_outage_that_is_longer_than_the_logs_are_held() 
 }
 
 #[test]
-fn a_backup_that_dies_with_commits_in_its_memory_leaves_no_unseen_gap() {
+fn a_backup_that_dies_while_its_place_is_out_of_reach_leaves_no_gap() {
     let (first, second) = (start_with_bank("--nodes 2", 1000), start("--nodes 1"));
     let bucket = Bucket::start(&second);
     let link = Relay::to(&bucket.address);
@@ -90,16 +90,14 @@ fn a_backup_that_dies_with_commits_in_its_memory_leaves_no_unseen_gap() {
     let mut backup = follow(&link.address());
     link.cut();
     Load::start(&first, "--clients 4 --seconds 1 --hot 50").finish();
-    for _ in 0..3 {
-        while !backup.error_line().contains("commits wait in memory") {}
-    }
-    eventually("the logs are trimmed", || first.metric("tidepool_untrimmed_log_bytes") == 0.0);
+    while !backup.error_line().contains("commits wait in the cluster's spool") {}
+    eventually("commits are spooled", || first.metric("tidepool_spool_bytes") > 0.0);
     drop(backup);
 
     let backup = follow(&bucket.address);
     backup.terminate();
     backup.finish();
-    assert_eq!(std::fs::read_dir(&bucket.archive).unwrap().count(), 2, "a new series begins");
+    assert_eq!(std::fs::read_dir(&bucket.archive).unwrap().count(), 1, "the series goes on");
     succeed(&mut bucket.by(&bucket.address, second.tidepool(&["restore", "--from"])));
     assert_eq!(rows(&mut second.connect(0), BOOKS), rows(&mut first.connect(0), BOOKS));
 }

@@ -5,23 +5,23 @@ use std::time::{Duration, Instant};
 
 use tidepool_testbed::{Relay, eventually, succeed};
 
-use crate::backups::follow;
 use crate::control::behind_relays;
 use crate::greedy_clients::raw;
 use crate::start;
 
 #[test]
 fn the_status_says_that_logs_are_not_being_trimmed() {
-    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    let cluster = start("--nodes 1");
+    let (relays, _running) = behind_relays(&cluster, "node0");
     let says_so = || succeed(&mut cluster.tidepool(&["status"])).contains("not being trimmed");
-    let mut backup = follow(&cluster, archive.path());
-    assert!(backup.output_line().contains("is complete"));
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (1)").unwrap();
     assert!(!says_so());
 
-    backup.pause();
-    cluster.connect(0).batch_execute("CREATE TABLE t AS SELECT 1").unwrap();
+    relays.iter().for_each(Relay::cut_pages);
+    client.batch_execute("INSERT INTO t VALUES (2)").unwrap();
     eventually("the status says so", says_so);
-    backup.resume();
+    relays.iter().for_each(Relay::heal);
     eventually("it no longer does", || !says_so());
 }
 
@@ -93,18 +93,18 @@ fn a_timeout_ends_every_wait_for_the_log_and_a_lock_timeout_none() {
 
 #[test]
 fn a_wait_for_room_in_the_log_is_no_wait_for_a_lock() {
-    let (cluster, archive) = (start("--nodes 1 --threads 1"), tempfile::tempdir().unwrap());
+    let cluster = start("--nodes 1 --threads 1");
+    let (relays, _running) = behind_relays(&cluster, "node0");
     let mut client = cluster.connect(0);
     client.batch_execute("CREATE TABLE documents (body text); SET lock_timeout = '1s'").unwrap();
-    let mut backup = follow(&cluster, archive.path());
-    backup.output_line();
-    backup.pause();
     let insert = "INSERT INTO documents VALUES (repeat('x', 1000000))";
+    client.batch_execute(insert).unwrap();
+    relays.iter().for_each(Relay::cut_pages);
     let writing =
         std::thread::spawn(move || (0..40).try_for_each(|_| client.batch_execute(insert)));
     let logged = || cluster.metric("tidepool_untrimmed_log_bytes");
     eventually("they have filled their share", || logged() > f64::from(32 << 20));
     std::thread::sleep(Duration::from_secs(2));
-    backup.resume();
+    relays.iter().for_each(Relay::heal);
     writing.join().unwrap().unwrap();
 }

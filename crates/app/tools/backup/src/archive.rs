@@ -19,7 +19,7 @@ use tidepool_server::Fingerprint;
 use tidepool_txn::RowKey;
 use tokio::time::Instant;
 
-use crate::commits::{Census, Holds, SeriesTag};
+use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::Note;
 use crate::moments::Clock;
 use crate::{Error, envelope};
@@ -72,7 +72,7 @@ pub(crate) struct Segment {
     /// None of them began to commit after this.
     pub until: jiff::Timestamp,
     /// With `--follow`: what another run needs in order to go on from here.
-    pub holds: Option<Holds>,
+    pub pledge: Option<Pledge>,
     /// No later one has made any id in the series so far.
     pub newest_incarnation: Incarnation,
     /// In order, and none above `through`.
@@ -104,7 +104,7 @@ impl Segment {
     pub fn summary(&self) -> Summary {
         Summary {
             through: self.through,
-            is_followed: self.holds.is_some(),
+            is_followed: self.pledge.is_some(),
             note: self.note,
             census: self.census.clone(),
             fingerprints: self.fingerprints.clone(),

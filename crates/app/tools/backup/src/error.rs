@@ -17,7 +17,7 @@ pub enum Error {
     Silent(std::time::Duration),
     #[error("cannot use the backup's directory")]
     Directory(#[from] std::io::Error),
-    #[error("the logs were not kept, because all nodes restarted or the backup fell far behind")]
+    #[error("the cluster has not kept all commits since the last segment")]
     Gap,
     #[error("another backup has taken over")]
     Replaced,

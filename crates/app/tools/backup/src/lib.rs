@@ -3,8 +3,8 @@
 mod admission;
 mod archive;
 mod audit;
+mod census;
 mod changes;
-mod commits;
 mod coverage;
 mod crossing;
 mod dispute;

@@ -90,7 +90,7 @@ impl Goal {
     async fn expect_nothing_later(&self, archive: &Archive) -> Result<(), Error> {
         let series = archive.series(self.series.clone());
         let end = series.segment_without_writes(self.last_segment).await?;
-        if end.is_behind && end.holds.is_some() {
+        if end.is_behind && end.pledge.is_some() {
             return Err(Error::Behind(self.time));
         }
         let reach = survey::reach(&series, self.through);

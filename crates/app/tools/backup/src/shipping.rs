@@ -5,15 +5,17 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tidepool_base::{Epoch, Timestamp};
+use tidepool_base::{Change, Epoch, Timestamp, TreeId};
+use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{
     Amendment, Cursor, Fingerprint, Logs, Mark, Operator, Spool, Terms, take_sightings,
 };
+use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Segment, aside};
-use crate::commits::{Census, Holds, Reading, SeriesTag, keep_only_commits};
-use crate::history::Notes;
+use crate::census::{Census, Pledge, SeriesTag};
+use crate::history::{self, Notes};
 use crate::patience::Patience;
 use crate::target::Target;
 use crate::{Error, moments};
@@ -85,7 +87,7 @@ impl Seat<'_> {
 /// Returns once no other process seems to ship for those cursors. Says whether it has seen one at work.
 pub(crate) async fn await_turn(
     source: &Target,
-    is_rival: impl Fn(u32, &Cursor) -> bool,
+    rivals_in: impl AsyncFn(&Spool) -> Result<Vec<u32>, Error>,
     stop: &Cell<bool>,
 ) -> Result<bool, Error> {
     let (mut last, mut is_spare) = (None::<(u64, Option<Timestamp>)>, false);
@@ -95,7 +97,8 @@ pub(crate) async fn await_turn(
         let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
         // While the cluster does not answer, no one can give a sign of life.
         beaten += began.elapsed();
-        let rivals = spool.unbroken().filter(|(tag, it)| it.runner.is_some() && is_rival(*tag, it));
+        let tags = rivals_in(&spool).await?;
+        let rivals = spool.unbroken().filter(|(tag, it)| it.runner.is_some() && tags.contains(tag));
         let rivals = Vec::from_iter(rivals.map(|it| it.1));
         let now = (rivals.iter().map(|it| it.beats).sum(), rivals.iter().map(|it| it.stored).max());
         if let Some((beats, stored)) = last.replace(now).filter(|it| *it != now) {
@@ -119,6 +122,14 @@ pub(crate) async fn await_turn(
     }
 }
 
+/// The cursors that a new series has seen before it begins.
+#[derive(Default)]
+pub(crate) struct Predecessors {
+    pub known: Vec<u32>,
+    /// Those whose place it takes.
+    pub replaced: Vec<u32>,
+}
+
 pub(crate) struct Shipper<'a> {
     pub seat: Seat<'a>,
     /// Of the last segment.
@@ -132,15 +143,17 @@ pub(crate) struct Shipper<'a> {
 }
 
 impl<'a> Shipper<'a> {
-    /// A new series, which takes the place of those `replaced`.
+    /// A new series.
     pub async fn begin(
         source: &'a Target,
         terms: Terms,
-        replaced: Vec<u32>,
+        Predecessors { known, replaced }: Predecessors,
     ) -> Result<Shipper<'a>, Error> {
         let (operator, tag, runner) = (&*source.operator, rand::random(), rand::random());
-        let (seat, begin) =
-            (Seat { operator, tag, runner }, Amendment::Begin { tag, runner, terms, replaced });
+        let (seat, begin) = (
+            Seat { operator, tag, runner },
+            Amendment::Begin { tag, runner, terms, known, replaced },
+        );
         let time = jiff::Timestamp::now();
         if !source
             .patience
@@ -158,11 +171,11 @@ impl<'a> Shipper<'a> {
     pub async fn resume(
         source: &'a Target,
         terms: Terms,
-        holds: &Holds,
+        pledge: &Pledge,
         end: &Segment,
     ) -> Result<Option<Shipper<'a>>, Error> {
-        let (operator, runner, token) = (&*source.operator, rand::random(), holds.token());
-        let SeriesTag(tag) = SeriesTag::of(token);
+        let (operator, runner, token) = (&*source.operator, rand::random(), pledge.token);
+        let tag = pledge.tag();
         let take = Amendment::Take { tag, runner, terms, token, stored: end.through };
         let taking = async || Ok(operator.amend_spool(take.clone()).await?.0);
         Ok(source.patience.persist(taking).await?.then(|| Shipper {
@@ -179,12 +192,12 @@ impl<'a> Shipper<'a> {
         SeriesTag(self.seat.tag)
     }
 
-    /// The caller must have stored the last.
+    /// With the bytes of log that it was made of. The caller must have stored the last.
     pub async fn next_segment(
         &mut self,
         notes: &Notes<'_>,
         patience: &Patience,
-    ) -> Result<(Segment, Reading), Error> {
+    ) -> Result<(Segment, usize), Error> {
         loop {
             if let Some(read) = patience.persist(async || self.read_segment(notes).await).await? {
                 return Ok(read);
@@ -193,10 +206,7 @@ impl<'a> Shipper<'a> {
     }
 
     /// `None` if the logs went into the spool as they were read.
-    async fn read_segment(
-        &mut self,
-        notes: &Notes<'_>,
-    ) -> Result<Option<(Segment, Reading)>, Error> {
+    async fn read_segment(&mut self, notes: &Notes<'_>) -> Result<Option<(Segment, usize)>, Error> {
         let (seat @ Seat { operator, tag, runner }, after) = (self.seat, self.archived);
         let spool = seat.advance(after).await?;
         let census = Census::refresh(&mut self.census, operator).await?;
@@ -221,8 +231,8 @@ impl<'a> Shipper<'a> {
                 (vec![logs], through)
             }
         };
-        let (token, log_bytes) =
-            (Holds::new_token(self.tag()), logs.iter().map(Logs::size_bytes).sum());
+        let pledge @ Pledge { token, .. } = Pledge::new(self.tag());
+        let log_bytes = logs.iter().map(Logs::size_bytes).sum();
         let spool = seat
             .amend(Amendment::Pledge { tag, runner, previous: self.token, token, through })
             .await?;
@@ -239,7 +249,8 @@ impl<'a> Shipper<'a> {
         let moments = Vec::from_iter(
             take_sightings(&mut writes).into_iter().filter_map(moments::of_sighting),
         );
-        if keep_only_commits(&mut writes).is_err() {
+        writes.retain(|(_, row, _)| row.tree != TreeId::EVENTS);
+        if writes.iter().any(is_of_a_restore) {
             return Err(seat.give_up("the cluster is being restored").await);
         }
         // If the cluster has died just now, the segment is as good as unread, and must not stand in the way of its next series.
@@ -259,7 +270,7 @@ impl<'a> Shipper<'a> {
             through,
             time: self.time,
             until,
-            holds: Some(Holds::pledged(token)),
+            pledge: Some(pledge),
             newest_incarnation,
             moments,
             writes,
@@ -268,7 +279,7 @@ impl<'a> Shipper<'a> {
             is_behind: !has_caught_up,
             ..Segment::default()
         };
-        Ok(Some((segment, Reading { log_bytes, has_caught_up })))
+        Ok(Some((segment, log_bytes)))
     }
 
     /// A cursor outlasts a full stop, in which the cluster may have lost commits, or been replaced by a copy.
@@ -285,4 +296,9 @@ impl<'a> Shipper<'a> {
         }
         Ok(())
     }
+}
+
+/// A restore writes its pages past the logs.
+fn is_of_a_restore((_, row, _): &(Timestamp, RowKey, Change)) -> bool {
+    row.tree == RESTORE_STATE && !history::is_note(row)
 }

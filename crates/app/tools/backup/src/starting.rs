@@ -3,54 +3,23 @@
 use std::cell::Cell;
 
 use tidepool_base::Timestamp;
-use tidepool_server::{Cursor, Fingerprint, Terms};
+use tidepool_server::{Cursor, Fingerprint, Spool, Terms};
 
 use crate::Error;
 use crate::admission::{check_history, check_source};
 use crate::archive::{Archive, Manifest, Origin, Segment, Series};
-use crate::commits::{Commits, Holds, Reading, SeriesTag};
-use crate::history::{Note, Notes};
+use crate::census::{Pledge, SeriesTag};
+use crate::history::Note;
 use crate::moments::Clock;
-use crate::patience::Patience;
-use crate::shipping::{Seat, Shipper, await_turn};
+use crate::shipping::{Predecessors, Shipper, await_turn};
 use crate::survey::{self, Survey};
 use crate::target::Target;
-
-/// How the logs are kept for a run.
-pub(crate) enum Source<'a> {
-    Held(Commits<'a>),
-    Spooled(Shipper<'a>),
-}
-
-impl<'a> Source<'a> {
-    pub fn archived(&self) -> Timestamp {
-        match self {
-            Source::Held(held) => held.archived,
-            Source::Spooled(shipper) => shipper.archived,
-        }
-    }
-
-    pub fn seat(&self) -> Option<Seat<'a>> {
-        if let Source::Spooled(shipper) = self { Some(shipper.seat) } else { None }
-    }
-
-    pub async fn next_segment(
-        &mut self,
-        notes: &Notes<'_>,
-        patience: &Patience,
-    ) -> Result<(Segment, Reading), Error> {
-        match self {
-            Source::Held(held) => held.next_segment(notes, patience).await,
-            Source::Spooled(shipper) => shipper.next_segment(notes, patience).await,
-        }
-    }
-}
 
 pub(crate) struct Start<'a> {
     pub series: Series,
     pub manifests: Vec<Manifest>,
     pub segments: u64,
-    pub commits: Source<'a>,
+    pub shipper: Shipper<'a>,
     pub note: Option<Note>,
     pub fingerprints: Vec<Fingerprint>,
     pub clock: Option<Clock>,
@@ -62,7 +31,7 @@ struct Earlier {
     manifests: Vec<Manifest>,
     last: u64,
     end: Segment,
-    holds: Holds,
+    pledge: Pledge,
 }
 
 impl Earlier {
@@ -76,8 +45,8 @@ impl Earlier {
         else {
             return Ok(None);
         };
-        let holds = end.holds.take().filter(|_| series.origin().is_some());
-        Ok(holds.map(|holds| Earlier { series, manifests, last, end, holds }))
+        let pledge = end.pledge.take().filter(|_| series.origin().is_some());
+        Ok(pledge.map(|pledge| Earlier { series, manifests, last, end, pledge }))
     }
 
     /// After a damaged segment, nothing more of the series could be restored. And the earlier run may still be writing.
@@ -87,67 +56,54 @@ impl Earlier {
             && self.series.is_kept_from_rivals(self.last).await?)
     }
 
-    fn go_on(self, commits: Source<'_>) -> Start<'_> {
+    fn go_on(self, shipper: Shipper<'_>) -> Start<'_> {
         let Earlier {
             series, manifests, last, end: Segment { note, fingerprints, clock, .. }, ..
         } = self;
-        Start { series, manifests, segments: last + 1, commits, note, fingerprints, clock }
+        Start { series, manifests, segments: last + 1, shipper, note, fingerprints, clock }
     }
 }
 
-/// `terms` are for the spool. `None` if it was stopped while it waited as a spare.
-pub(crate) async fn first<'a>(
-    source: &'a Target,
-    archive: &Archive,
-    is_followed: bool,
-    terms: Option<&Terms>,
-    stop: &Cell<bool>,
-) -> Result<Option<Start<'a>>, Error> {
-    if is_followed
-        && terms.is_none()
-        && let Some(earlier) = Earlier::find(archive).await?
-    {
-        let Earlier { holds, end, .. } = &earlier;
-        let held = Commits::resume(&source.operator, holds.clone(), end.through, end.time);
-        if earlier.may_grow().await? {
-            return Ok(Some(earlier.go_on(Source::Held(held))));
-        }
-        held.release().await;
-    }
-    next(source, archive, terms, stop).await
-}
-
-/// For when a run has lost its series, or its turn.
+/// `None` if it was stopped while it waited as a spare.
 pub(crate) async fn next<'a>(
     source: &'a Target,
     archive: &Archive,
-    terms: Option<&Terms>,
+    terms: &Terms,
     stop: &Cell<bool>,
 ) -> Result<Option<Start<'a>>, Error> {
-    let Some(terms) = terms.filter(|it| it.is_followed) else {
-        return begin(source, archive, terms, Vec::new(), None).await.map(Some);
-    };
+    if !terms.is_followed {
+        return begin(source, archive, terms, Predecessors::default(), None).await.map(Some);
+    }
     loop {
         let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
         // A copy of a place names the same cursor, but soon lacks what that has stored.
         let own = Earlier::find(archive).await?.and_then(|it| {
-            let SeriesTag(tag) = SeriesTag::of(it.holds.token());
+            let tag = it.pledge.tag();
             spool
                 .cursors
                 .get(&tag)
                 .is_some_and(|cursor| cursor.stored <= it.end.through)
                 .then_some(tag)
         });
-        let is_rival = |tag, it: &Cursor| {
-            it.terms.is_followed && (it.terms.place == terms.place || own == Some(tag))
+        // One that has stored a segment which is not here writes to another machine's directory.
+        let rivals_in = async |spool: &Spool| {
+            let namesakes = spool.unbroken().filter(|it| it.1.shares_name_with(terms));
+            let (mut rivals, others): (Vec<_>, Vec<_>) =
+                namesakes.partition(|(tag, it)| it.is_in_doubt || own == Some(*tag));
+            if !others.is_empty() {
+                let here = tags_in(archive).await?;
+                rivals.extend(others.into_iter().filter(|it| here.contains(&it.0)));
+            }
+            Ok(rivals.into_iter().map(|it| it.0).chain(own).collect())
         };
-        if await_turn(source, is_rival, stop).await? && stop.get() {
+        if await_turn(source, rivals_in, stop).await? && stop.get() {
             return Ok(None);
         }
         // One that has begun since then is a rival, and not a leftover.
+        let known = Vec::from_iter(spool.cursors.into_keys());
         let mut replaced = cursors_of(source, Some(archive), terms).await?;
-        replaced.retain(|tag| spool.cursors.contains_key(tag));
-        match resume_or_begin(source, archive, terms, replaced).await {
+        replaced.retain(|tag| known.contains(tag));
+        match resume_or_begin(source, archive, terms, Predecessors { known, replaced }).await {
             Err(Error::Replaced) => {}
             start => return start.map(Some),
         }
@@ -158,17 +114,17 @@ async fn resume_or_begin<'a>(
     source: &'a Target,
     archive: &Archive,
     terms: &Terms,
-    replaced: Vec<u32>,
+    predecessors: Predecessors,
 ) -> Result<Start<'a>, Error> {
     let Some(earlier) = Earlier::find(archive).await? else {
-        return begin(source, archive, Some(terms), replaced, None).await;
+        return begin(source, archive, terms, predecessors, None).await;
     };
-    let (Earlier { series, end, holds, .. }, operator) = (&earlier, &source.operator);
+    let (Earlier { series, end, pledge, .. }, operator) = (&earlier, &source.operator);
     let spool = source.patience.persist(async || Ok(operator.spool().await?)).await?;
-    let cursor = spool.cursors.get(&SeriesTag::of(holds.token()).0);
+    let cursor = spool.cursors.get(&pledge.tag());
     let mut parting = None;
     match cursor {
-        Some(cursor) if cursor.has_pledged(holds.token()) => {
+        Some(cursor) if cursor.has_pledged(pledge.token) => {
             let (stores, present) = (
                 operator.fingerprints().await,
                 source.patience.persist(async || Ok(operator.snapshot().await?)).await?,
@@ -183,8 +139,8 @@ async fn resume_or_begin<'a>(
                 && !Fingerprint::are_copies(&stores, &end.fingerprints)
                 && earlier.may_grow().await?
             {
-                match Shipper::resume(source, terms.clone(), holds, end).await? {
-                    Some(shipper) => return Ok(earlier.go_on(Source::Spooled(shipper))),
+                match Shipper::resume(source, terms.clone(), pledge, end).await? {
+                    Some(shipper) => return Ok(earlier.go_on(shipper)),
                     None if cursor.gap.is_none() => return Err(Error::Replaced),
                     None => {}
                 }
@@ -204,61 +160,54 @@ async fn resume_or_begin<'a>(
             end.time
         );
     }
-    begin(source, archive, Some(terms), replaced, parting).await
+    begin(source, archive, terms, predecessors, parting).await
 }
 
-/// The tags of the followed cursors that are kept for a place.
+/// The tags of the followed cursors that are kept for a place. One that has lost all its files is known by its name.
 pub(crate) async fn cursors_of(
     source: &Target,
     archive: Option<&Archive>,
     terms: &Terms,
 ) -> Result<Vec<u32>, Error> {
     let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
-    let all = if let Some(archive) = archive { archive.all_series().await? } else { Vec::new() };
-    let is_there =
-        |tag| all.iter().any(|it| it.origin().and_then(|it| it.tag) == Some(SeriesTag(tag)));
-    let own = spool.cursors.into_iter().filter(|(tag, it)| {
-        it.terms.is_followed && (it.terms.place == terms.place || is_there(*tag))
+    let here = if let Some(archive) = archive { tags_in(archive).await? } else { Vec::new() };
+    let is_here = |(tag, it): &(&u32, &Cursor)| it.terms.is_followed && here.contains(tag);
+    let has_files = spool.cursors.iter().any(|it| is_here(&it));
+    let own = spool.cursors.iter().filter(|it| match has_files {
+        true => is_here(it),
+        false => it.1.shares_name_with(terms),
     });
-    Ok(own.map(|it| it.0).collect())
+    Ok(own.map(|it| *it.0).collect())
+}
+
+async fn tags_in(archive: &Archive) -> Result<Vec<u32>, Error> {
+    let all = archive.all_series().await?;
+    Ok(all.iter().filter_map(|it| it.origin()?.tag).map(|SeriesTag(tag)| tag).collect())
 }
 
 /// `parting` says that the cluster is known to have a series only so far.
 async fn begin<'a>(
     source: &'a Target,
     archive: &Archive,
-    terms: Option<&Terms>,
-    replaced: Vec<u32>,
+    terms: &Terms,
+    predecessors: Predecessors,
     parting: Option<(&Series, Timestamp)>,
 ) -> Result<Start<'a>, Error> {
-    let Target { operator, patience, .. } = source;
-    let fingerprints = operator.fingerprints().await;
+    let fingerprints = source.operator.fingerprints().await;
     check_history(source, archive, &fingerprints, parting).await?;
-    let (tag, commits) = match terms {
-        Some(terms) => {
-            let shipper = Shipper::begin(source, terms.clone(), replaced).await?;
-            (shipper.tag(), Source::Spooled(shipper))
-        }
-        None => {
-            let mut held = patience.persist(async || Ok(Commits::hold(operator).await?)).await?;
-            held.archived = patience.persist(async || Ok(operator.snapshot().await?)).await?;
-            (held.tag(), Source::Held(held))
-        }
-    };
+    let shipper = Shipper::begin(source, terms.clone(), predecessors).await?;
     // A restore that begins after this shows in the log.
     let cluster = check_source(source, archive).await;
-    match (&cluster, &commits) {
-        (Ok(_), _) => {}
-        (Err(_), Source::Held(held)) => held.release().await,
-        (Err(_), Source::Spooled(shipper)) => shipper.seat.end().await,
+    if cluster.is_err() {
+        shipper.seat.end().await;
     }
-    let series =
-        archive.new_series(Origin { cluster: cluster?, start: commits.archived(), tag: Some(tag) });
+    let (start, tag) = (shipper.archived, Some(shipper.tag()));
+    let series = archive.new_series(Origin { cluster: cluster?, start, tag });
     Ok(Start {
         series,
         manifests: Vec::new(),
         segments: 0,
-        commits,
+        shipper,
         note: None,
         fingerprints,
         clock: Some(Clock::NEW),

@@ -82,7 +82,7 @@ impl Survey {
     }
 
     pub fn is_followed(&self) -> bool {
-        self.end.as_ref().is_some_and(|(_, end)| end.holds.is_some())
+        self.end.as_ref().is_some_and(|(_, end)| end.pledge.is_some())
             || self.summary.as_ref().is_some_and(|it| it.is_followed)
     }
 

@@ -6,30 +6,29 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::{Shortcut, Timestamp};
+use tidepool_base::Timestamp;
 use tidepool_server::{Amendment, ClusterOptions, Fingerprint, Milestone, Shipped, Terms};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::admission::check_source;
-use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, RETRY_PAUSE, Series};
+use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, RETRY_PAUSE, Segment, Series};
 use crate::audit::Audit;
 use crate::history::Notes;
 use crate::moments::Clock;
 use crate::pace::Pace;
 use crate::patience::Patience;
-use crate::starting::{self, Source, Start};
+use crate::shipping::Shipper;
+use crate::starting::{self, Start};
 use crate::target::Target;
-use crate::uplink::{Backlog, Unstored};
 use crate::{Error, jobs_for, moments, rows};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
 const BUSY_SEGMENT_BYTES: usize = 8 << 20;
-/// How long the next segment waits for the last to be stored. A load waits with it, and so goes at
-/// the archive's pace, but the cluster can't keep its logs for much longer.
+/// After this long without the place having taken a segment, the log says so.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
-/// A large bucket takes long to list, and the next run must come before the holds lapse.
+/// A large bucket takes long to list.
 const LAST_AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const FINGERPRINT_INTERVAL: Duration = Duration::from_secs(2);
 const NEWS_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,11 +50,8 @@ pub struct BackupOptions {
     /// With --follow, how many of those readings to keep, with the commits since [default: all]
     #[arg(long, value_name = "N", env = "TIDEPOOL_BACKUP_KEEP")]
     keep: Option<std::num::NonZeroUsize>,
-    /// Memory for commits, compressed, while the archive is out of reach or too slow for them
-    #[arg(long, env = "TIDEPOOL_BACKUP_BACKLOG_MIB", default_value_t = 2048)]
-    backlog_mib: usize,
-    /// With the spool, how much the cluster keeps for this place while the backup is away, in one copy
-    #[arg(long, env = "TIDEPOOL_BACKUP_SPOOL_MIB", default_value_t = 256 << 10)]
+    /// How much the cluster keeps for this place while the backup is away or behind, in one copy
+    #[arg(long, alias = "backlog-mib", env = "TIDEPOOL_BACKUP_SPOOL_MIB", default_value_t = 256 << 10)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     spool_mib: u32,
     /// Take no backup, but have the cluster keep nothing more for this place
@@ -101,6 +97,7 @@ struct Run<'a> {
     source: &'a Target,
     options: &'a BackupOptions,
     series: Series,
+    tag: u32,
     /// Of its complete bases, but for those that have been found broken.
     manifests: RefCell<Vec<Manifest>>,
     /// The base that a restore of the present would use, unless there is none or it is broken.
@@ -130,25 +127,23 @@ pub async fn backup(
     let source = &Target::open(cluster, patience).await?;
     let operator = &*source.operator;
     check_source(source, &archive).await?;
-    let terms = Shortcut::Spool.is_on().then(|| options.terms());
-    let mut start = starting::first(source, &archive, options.follow, terms.as_ref(), stop).await?;
-    while let Some(Start { series, manifests, segments, mut commits, note, fingerprints, clock }) =
+    let terms = options.terms();
+    let mut start = starting::next(source, &archive, &terms, stop).await?;
+    while let Some(Start { series, manifests, segments, mut shipper, note, fingerprints, clock }) =
         start
     {
-        let seat = commits.seat();
-        if options.follow && seat.is_none() {
-            source.patience.persist(async || note_hold(source, options, true).await).await?;
-        }
+        let seat = shipper.seat;
         let run = Run {
             source,
             options,
+            tag: shipper.tag().0,
             newest: watch::Sender::new(manifests.last().copied()),
             manifests: RefCell::new(manifests),
             notes: Notes::new(operator, &series, note),
             series,
             archived: watch::Sender::new(Archived {
                 segments,
-                through: commits.archived(),
+                through: shipper.archived,
                 time: None,
             }),
             moments: RefCell::default(),
@@ -160,8 +155,8 @@ pub async fn backup(
         };
         let stored = || run.archived.borrow().through;
         let outcome = tokio::select! {
-            () = async { seat.expect("it is there").keep_beating(stored).await }, if seat.is_some() => unreachable!(),
-            outcome = run.archive_log(&mut commits) => outcome,
+            () = seat.keep_beating(stored) => unreachable!(),
+            outcome = run.archive_log(&mut shipper) => outcome,
             outcome = run.take_bases() => outcome,
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
             () = run.keep_fingerprints() => unreachable!(),
@@ -170,78 +165,29 @@ pub async fn backup(
         };
         if options.follow && stop.get() {
             run.inform_nodes(false).await;
-            if seat.is_none() && outcome.is_ok() {
-                note_hold(source, options, false).await.ok();
-            }
         }
-        match &commits {
-            // Otherwise the holds are left for the next run to take over, until they lapse.
-            Source::Held(held) if !options.follow || matches!(outcome, Err(Error::Gap)) => {
-                held.release().await
-            }
-            Source::Held(_) => {}
-            Source::Spooled(shipper) if options.follow => shipper.seat.leave(stored()).await,
-            Source::Spooled(shipper) => shipper.seat.end().await,
+        if options.follow {
+            seat.leave(stored()).await
+        } else {
+            seat.end().await
         }
         match outcome {
-            Err(Error::Replaced | Error::Rival(_))
-                if options.follow && seat.is_some() && stop.get() =>
-            {
-                return Ok(());
-            }
+            Err(Error::Replaced | Error::Rival(_)) if options.follow && stop.get() => return Ok(()),
             Err(Error::Gap | Error::Replaced | Error::Rival(_))
-                if options.follow && seat.is_some() && !stop.get() => {}
-            Err(Error::Gap) if options.follow && !stop.get() => {
-                // The holds may have moved on because another run has.
-                let next = run.archived.borrow().segments;
-                if run.series.last_segment(next).await.is_ok_and(|last| last.is_some()) {
-                    return Err(Error::Rival(run.series.name));
-                }
-                tracing::warn!("starting a new series: {}", Error::Gap);
-            }
+                if options.follow && !stop.get() => {}
             outcome => return outcome,
         }
-        let starting = async {
-            loop {
-                match starting::next(source, &archive, terms.as_ref(), stop).await {
-                    Err(error) if error.may_pass() && !stop.get() => {
-                        tracing::error!(%error, "cannot start a new series; trying again");
-                        sleep(RETRY_PAUSE).await;
-                    }
-                    start => return start,
+        start = loop {
+            match starting::next(source, &archive, &terms, stop).await {
+                Err(error) if error.may_pass() && !stop.get() => {
+                    tracing::error!(%error, "cannot go on with the archive; trying again");
+                    sleep(RETRY_PAUSE).await;
                 }
+                start => break start?,
             }
-        };
-        // A node that stops meanwhile must know that its commits are not safe. With the spool, it asks the cursor.
-        let warning = async {
-            loop {
-                tell_nodes(source, options, Timestamp::ZERO, true).await;
-                sleep(NEWS_INTERVAL).await;
-            }
-        };
-        start = tokio::select! {
-            start = starting => start?,
-            never = warning, if terms.is_none() => never,
         };
     }
     Ok(())
-}
-
-/// After a full stop, only this tells the nodes that there is a backup to wait for.
-async fn note_hold(source: &Target, options: &BackupOptions, goes_on: bool) -> Result<(), Error> {
-    let hold = Amendment::Hold { place: options.terms().place, goes_on };
-    Ok(source.operator.amend_spool(hold).await.map(drop)?)
-}
-
-/// Says whether some node is waiting for more.
-async fn tell_nodes(
-    source: &Target,
-    options: &BackupOptions,
-    through: Timestamp,
-    goes_on: bool,
-) -> bool {
-    let shipped = Shipped { place: options.terms().place, through, goes_on };
-    source.operator.tell_shipped(shipped).await.unwrap_or(false)
 }
 
 /// Has the cluster keep nothing more for the place. Says whether it was keeping anything.
@@ -257,20 +203,13 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
             async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
         source.patience.persist(end).await?;
     }
-    source.patience.persist(async || note_hold(&source, options, false).await).await?;
     Ok(!tags.is_empty())
 }
 
 impl Run<'_> {
-    /// Returns when it is told to stop. Whatever ends the reading, all that was read is stored first.
-    async fn archive_log(&self, commits: &mut Source<'_>) -> Result<(), Error> {
-        let backlog = Backlog::default();
-        let reading = async {
-            let outcome = self.read_segments(commits, &backlog).await;
-            backlog.close();
-            Ok(outcome)
-        };
-        tokio::try_join!(reading, self.store_segments(&backlog))?.0?;
+    /// Returns when it is told to stop.
+    async fn archive_log(&self, shipper: &mut Shipper<'_>) -> Result<(), Error> {
+        self.ship_segments(shipper).await?;
         let (newest, Archived { segments, time, .. }) =
             (*self.newest.borrow(), *self.archived.borrow());
         let audit = Audit::new(&self.series, newest.ok_or(Error::Stopped)?);
@@ -279,11 +218,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn read_segments(
-        &self,
-        commits: &mut Source<'_>,
-        backlog: &Backlog,
-    ) -> Result<(), Error> {
+    async fn ship_segments(&self, shipper: &mut Shipper<'_>) -> Result<(), Error> {
         let (first, mut earlier) = (self.archived.borrow().segments, Vec::new());
         for number in first.. {
             let (began, is_last) = (Instant::now(), self.stop.get());
@@ -291,8 +226,8 @@ impl Run<'_> {
             if is_last && number > first {
                 self.notes.write().await;
             }
-            let (mut segment, reading) =
-                commits.next_segment(&self.notes, &self.source.patience).await?;
+            let (mut segment, log_bytes) =
+                shipper.next_segment(&self.notes, &self.source.patience).await?;
             let is_covered = |moment: &mut Moment| moment.snapshot <= segment.through;
             let mut own = Vec::from_iter(self.moments.borrow_mut().extract_if(.., is_covered));
             own.retain(|moment| moment.snapshot >= segment.after);
@@ -304,20 +239,18 @@ impl Run<'_> {
             segment.moments.extend(&own);
             earlier = if own.is_empty() { earlier } else { own };
             segment.moments.sort_by_key(|moment| moment.snapshot);
-            segment.holds.take_if(|_| !self.options.follow);
+            segment.pledge.take_if(|_| !self.options.follow);
             segment.fingerprints.clone_from(&self.fingerprints.borrow());
-            let shown = if reading.has_caught_up { segment.time } else { segment.until };
+            let shown = if segment.is_behind { segment.until } else { segment.time };
             self.clock.update(|clock| Some(clock?.showing(shown).showing(segment.until)));
             segment.clock = self.clock.get();
-            let (through, time) = (segment.through, segment.time);
-            let file = self.series.seal_segment(number, segment).await;
-            backlog.push(Unstored { file, through, time });
-            if is_last && reading.has_caught_up {
+            let (through, has_caught_up) = (segment.through, !segment.is_behind);
+            self.store(number, segment).await?;
+            if is_last && has_caught_up {
                 break;
             }
-            self.await_room(commits, backlog).await?;
-            // The logs are held for this segment until the next begins, and a load waits for that.
-            if reading.has_caught_up && reading.log_bytes < BUSY_SEGMENT_BYTES {
+            // The logs are kept for this segment until the next begins, and a load waits for that.
+            if has_caught_up && log_bytes < BUSY_SEGMENT_BYTES {
                 let mut awaited = self.awaited.subscribe();
                 timeout_at(began + SEGMENT_INTERVAL, awaited.wait_for(|&it| it > through))
                     .await
@@ -327,39 +260,24 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn await_room(&self, commits: &mut Source<'_>, backlog: &Backlog) -> Result<(), Error> {
-        if timeout(ARCHIVE_PATIENCE, backlog.shrunk_to(0)).await.is_ok() {
-            return Ok(());
-        }
-        let Source::Held(held) = commits else {
-            tracing::warn!("the archive is behind, so commits wait in the cluster's spool");
-            backlog.shrunk_to(0).await;
-            return Ok(());
-        };
-        let backlog_kib = backlog.size_bytes() >> 10;
-        tracing::warn!(backlog_kib, "the archive is behind, so commits wait in memory");
-        backlog.shrunk_to(self.options.backlog_mib.saturating_mul(1 << 20)).await;
-        if backlog.size_bytes() > 0 {
-            self.source.patience.persist(async || held.change_holder().await).await?;
-        }
-        Ok(())
-    }
-
-    async fn store_segments(&self, backlog: &Backlog) -> Result<(), Error> {
-        while let Some(Unstored { file, through, time }) = backlog.first().await {
-            let segments = self.archived.borrow().segments;
-            if let Some(last) = segments.checked_sub(1) {
+    async fn store(&self, number: u64, segment: Segment) -> Result<(), Error> {
+        let (through, time) = (segment.through, Some(segment.time));
+        let file = self.series.seal_segment(number, segment).await;
+        let mut storing = std::pin::pin!(async {
+            if let Some(last) = number.checked_sub(1) {
                 // Written beneath a mount point, it would leave a hole.
                 self.series.await_directory(File::Log(last)).await;
             }
-            self.series.write(&file).await?;
-            backlog.remove_first();
-            self.archived.send_replace(Archived {
-                segments: segments + 1,
-                through,
-                time: Some(time),
-            });
+            self.series.write(&file).await
+        });
+        match timeout(ARCHIVE_PATIENCE, &mut storing).await {
+            Ok(outcome) => outcome?,
+            Err(_) => {
+                tracing::warn!("the archive is behind, so commits wait in the cluster's spool");
+                storing.await?
+            }
         }
+        self.archived.send_replace(Archived { segments: number + 1, through, time });
         Ok(())
     }
 
@@ -375,11 +293,12 @@ impl Run<'_> {
         }
     }
 
-    /// Without a base, no commit is safe.
+    /// Says whether some node is waiting for more. Without a base, no commit is safe.
     async fn inform_nodes(&self, goes_on: bool) -> bool {
         let has_base = self.newest.borrow().is_some();
         let through = if has_base { self.archived.borrow().through } else { Timestamp::ZERO };
-        tell_nodes(self.source, self.options, through, goes_on).await
+        let shipped = Shipped { tag: self.tag, through, goes_on };
+        self.source.operator.tell_shipped(shipped).await.unwrap_or(false)
     }
 
     /// Runs for ever, so that segments say where the stores are now.

@@ -10,7 +10,7 @@ use tidepool_txn::prepared::{Body, Label, Pledge};
 
 use crate::Error;
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Segment, Series};
-use crate::commits::{Census, SeriesTag};
+use crate::census::{Census, SeriesTag};
 use crate::moments::Clock;
 use crate::plan::{Goal, Plan, Wish};
 
@@ -69,7 +69,7 @@ async fn write(
             through: end.snapshot,
             time: end.asked,
             until: end.answered,
-            holds: None,
+            pledge: None,
             newest_incarnation: Incarnation(1),
             moments: (after..end.snapshot.0).step_by(20).skip(1).filter_map(moment).collect(),
             writes: Vec::new(),

@@ -1,77 +1,13 @@
-//! The way to the archive, which may be narrow, or broken for a while.
-//!
-//! Segments wait in a [`Backlog`] until they are stored, so the cluster need not keep its logs through
-//! an outage. Files of rows go through a [`Window`], which leaves the segments room on a slow link.
+//! The way to the archive, which may be narrow. Files of rows go through a [`Window`], which leaves the segments room.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidepool_base::Timestamp;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
-
-use crate::archive::Sealed;
 
 /// While files of rows are stored this quickly, more may go at once. At twice this, fewer.
 const QUICK: Duration = Duration::from_secs(2);
-
-/// A segment that has been read, and is not stored yet.
-#[derive(Clone)]
-pub(crate) struct Unstored {
-    pub file: Sealed,
-    pub through: Timestamp,
-    pub time: jiff::Timestamp,
-}
-
-#[derive(Default)]
-struct Queue {
-    segments: VecDeque<Unstored>,
-    bytes: usize,
-    is_closed: bool,
-}
-
-/// Segments in order. The first stays while it is being stored.
-#[derive(Default)]
-pub(crate) struct Backlog(watch::Sender<Queue>);
-
-impl Backlog {
-    pub fn push(&self, segment: Unstored) {
-        self.0.send_modify(|queue| {
-            queue.bytes += segment.file.size_bytes();
-            queue.segments.push_back(segment);
-        });
-    }
-
-    /// No more will be pushed.
-    pub fn close(&self) {
-        self.0.send_modify(|queue| queue.is_closed = true);
-    }
-
-    /// `None` once it is closed and empty.
-    pub async fn first(&self) -> Option<Unstored> {
-        self.wait_for(|queue| queue.is_closed || !queue.segments.is_empty()).await;
-        self.0.borrow().segments.front().cloned()
-    }
-
-    pub fn remove_first(&self) {
-        self.0.send_modify(|queue| {
-            queue.bytes -= queue.segments.pop_front().map_or(0, |it| it.file.size_bytes());
-        });
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.0.borrow().bytes
-    }
-
-    pub async fn shrunk_to(&self, bytes: usize) {
-        self.wait_for(|queue| queue.bytes <= bytes).await;
-    }
-
-    async fn wait_for(&self, holds: impl FnMut(&Queue) -> bool) {
-        self.0.subscribe().wait_for(holds).await.expect("the sender is here");
-    }
-}
 
 /// How many files of rows may be on their way. TCP shares a link evenly among connections, so beside
 /// fifty of them a segment would get a fiftieth.

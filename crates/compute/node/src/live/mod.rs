@@ -330,9 +330,6 @@ impl LiveShard {
         shard.advance(now);
         match event {
             ControlEvent::Lease { until } => {
-                if (shard.standing.lease_until..until).contains(&now) {
-                    self.reporter.holds.outlast_lapse(now, shard.standing.lease_until);
-                }
                 shard.standing.lease_until = shard.standing.lease_until.max(until);
                 shard.outbox.messages.switch.confirmations.extend_lease(until);
                 self.transactions.offer_unvouched_replies(shard);

@@ -10,7 +10,7 @@ use tidepool_protocol::TableLock;
 
 use super::LiveShard;
 use crate::metrics::Metrics;
-use crate::standing::{Departure, NO_LEASE, UNHEARD_PEER};
+use crate::standing::{NO_LEASE, UNHEARD_PEER};
 use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::HEADER_BYTES;
 use crate::transport::section::{decode, sections};
@@ -106,39 +106,6 @@ impl LiveShard {
             let (from, to) = (section.address.from, section.address.to);
             decode(section.messages).flatten().map(move |it| format!("+{from} to +{to}: {it:?}"))
         })
-    }
-
-    /// Starts or renews the hold of backup number `holder` on all commits above `after`, and returns its witnesses.
-    pub fn hold_logs(&mut self, now: Moment, holder: u64, after: Timestamp) -> Vec<crate::Witness> {
-        let witnesses = self.reporter.holds.hold(now, self.services.me, holder, after);
-        self.counted_holds(now).map_or(Vec::new(), |_| witnesses)
-    }
-
-    /// Its holds say something about the cluster only while every round counts this shard's report.
-    pub fn counted_holds(&mut self, now: Moment) -> Option<&mut crate::Holds> {
-        self.services.advance(now);
-        let standing = &self.services.standing;
-        let is_counted = standing.departure == Departure::Staying && !standing.is_abandoned;
-        (is_counted && now < standing.lease_until).then_some(&mut self.reporter.holds)
-    }
-
-    pub(crate) fn bequeath_holds(&mut self, now: Moment) -> crate::Holds {
-        let mut holds = std::mem::take(&mut self.reporter.holds);
-        holds.outlast_eviction(self.services.me, now.min(self.services.standing.lease_until));
-        holds
-    }
-
-    pub(crate) fn take_up_holds(&mut self, now: Moment, mut holds: crate::Holds) {
-        holds.take_up_again(now);
-        self.reporter.holds = holds;
-    }
-
-    pub fn release_logs(&mut self, holder: u64, after: Timestamp) {
-        self.reporter.holds.release(holder, after);
-    }
-
-    pub fn log_holders(&self) -> Vec<u64> {
-        self.reporter.holds.holders()
     }
 
     pub fn is_feed_scribe(&self) -> bool {

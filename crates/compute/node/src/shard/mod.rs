@@ -74,8 +74,6 @@ pub struct Shard {
     last_view: View,
     /// What earlier incarnations counted, so that the version rises across them.
     earlier_schema_versions: SchemaVersion,
-    /// Between two incarnations.
-    holds: crate::Holds,
     /// Replies for transactions of earlier incarnations, and who has not been told of theirs.
     last_replies: BTreeMap<TransactionId, Result<Reply, EngineError>>,
     ready: VecDeque<TransactionId>,
@@ -119,7 +117,6 @@ impl Shard {
             reports: VecDeque::new(),
             last_view: View::default(),
             earlier_schema_versions: 0,
-            holds: Default::default(),
             last_replies: BTreeMap::new(),
             ready: VecDeque::new(),
             addressee: post::Addressee::default(),
@@ -359,7 +356,6 @@ impl Shard {
         let (config, pushdown) = (self.config.node.clone(), (self.make_pushdown)());
         let mut live =
             LiveShard::of_node(config, self.switch.clone(), member, self.index, pushdown, now);
-        live.take_up_holds(now, std::mem::take(&mut self.holds));
         if self.is_leaving {
             live.start_leaving(now);
         }
@@ -381,7 +377,6 @@ impl Shard {
         self.heard = storage.heard();
         self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
         self.report_reach(now);
-        self.holds = live.bequeath_holds(now);
         live.abandon();
         self.unconfirmed.end_life(&live, now);
         for transaction in BTreeSet::from_iter(asking) {
