@@ -228,6 +228,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Staying with one cluster](one-cluster.md)
 - [Taking a standby across a gap in the log](crossing-gaps.md)
 - [Keeping commits for a backup that is away](the-spool.md)
+- [Swapping two sites' roles](switchover.md)
 - [Three contracts in place of one format](three-contracts.md)
 - [Doubts that are not settled](doubts.md)
 - [No premise after a wait](no-premise-after-a-wait.md)

@@ -52,6 +52,7 @@ Random faults under load, on a directory and on a bucket: kills and pauses of th
 and its standby ended with the same books. Restores to random times had every commit from before, and none from after. The only times that were refused lay within a power cut.
 
 Reading found two faults: [two machines' directories of one name](bugs/namesake-directory-passes-for-a-spare.md), and [a loss that made no leap](bugs/accepted-loss-does-not-end-a-series.md).
+Turning it on showed a third: [an absent backup made another seem behind](bugs/absent-backup-makes-another-seem-behind.md).
 The spool then became the only way, and holds, witnesses, bookmarks and the backlog were deleted.
 
 ## What is left

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 914: 885 fixed, 9 refused, 7 left, 13 no bug.
+Of 917: 888 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -140,11 +140,14 @@ Of 914: 885 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A standby needed its old folder to cross to a new one](standby-needs-the-old-folder-to-cross.md) | fixed |
 | stop | [A backup could wait a day for a silent bucket at its start](test-of-a-place-had-no-timeout.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
+| promise | [While one backup was away, another's archive needed `--accept-loss`](absent-backup-makes-another-seem-behind.md) | fixed |
+| promise | [Giving up stores that don't vote left a series running over lost commits](accepted-loss-does-not-end-a-series.md) | fixed |
 | promise | [A bad sector in the archive passed for cold storage](bad-sector-passed-for-cold-storage.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
 | promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
 | promise | [A clone that was moved in its upgrade took the original's place](moved-clone-took-the-place.md) | fixed |
+| promise | [A backup to another machine's directory of the same name waited as a spare](namesake-directory-passes-for-a-spare.md) | fixed |
 | promise | [A waiter for a large prepared transaction had no blocker](prepared-writer-blocked-without-a-name.md) | fixed |
 | promise | [A copy on which an upgrade was rehearsed took the running original's place](rehearsed-upgrade-took-the-place.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |

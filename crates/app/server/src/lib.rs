@@ -42,7 +42,9 @@ pub use margin::Healing;
 pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain, turn_shortcuts, upgrade};
-pub use operator::{Basis, Mark, Operator, Overlap, Piece, Shipped, Turn, standby_time};
+pub use operator::{
+    Basis, Mark, Operator, Overlap, Piece, Shipped, Turn, pairing_row, standby_time,
+};
 pub use options::{
     ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address, cluster_id,
 };

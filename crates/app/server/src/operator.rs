@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::control::{Member, View};
 use tidepool_base::storage::LogIndex;
 use tidepool_base::{
-    Change, ClusterId, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId,
+    Change, ClusterId, Epoch, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId,
 };
 use tidepool_catalog::{Inventory, ObjectId, Verifier};
 use tidepool_membership::{Command, State};
@@ -74,6 +74,12 @@ pub(crate) enum Task {
     AmendSpool(Amendment, Vec<(RowKey, Change)>),
     /// `()`
     Tick,
+    /// `()`, once no client can commit anything more on this shard.
+    EndWriters,
+    /// `()`. No other site had taken over when that epoch began.
+    Clear(Epoch),
+    /// `bool`
+    IsCleared,
 }
 
 /// What `backup --follow` keeps telling every node.
@@ -90,6 +96,7 @@ pub struct Shipped {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
     EndStaleSessions,
+    EndWriters,
     StartOver,
 }
 
@@ -140,6 +147,11 @@ pub struct Mark {
 /// The row in which a standby keeps the time that it shows, in microseconds since 1970.
 pub fn standby_time() -> RowKey {
     RowKey { tree: TreeId::RESTORE_STATE, key: b"time shown"[..].into() }
+}
+
+/// While this row is there, the cluster is one of some sites that were paired on purpose.
+pub fn pairing_row() -> RowKey {
+    RowKey { tree: TreeId::RESTORE_STATE, key: b"pairing"[..].into() }
 }
 
 /// A holder of the cluster's secret.
@@ -362,6 +374,29 @@ impl Operator {
         Ok(())
     }
 
+    /// For a cluster that has been closed. Returns once no client can commit anything more.
+    pub async fn end_writers(&self) -> Result<(), ServerError> {
+        let shards = self.view().await?.members;
+        let orders = shards.iter().map(|shard| self.order(shard, Order::EndWriters));
+        futures_util::future::try_join_all(orders).await.map(drop)
+    }
+
+    /// Lets the nodes that had joined by that epoch take writes. They tell the others.
+    pub async fn clear(&self, epoch: Epoch) -> Result<(), ServerError> {
+        let members = self.view_of_nodes().await?.members;
+        let telling = members.iter().map(|it| self.ask(it, Task::Clear(epoch), READ_PATIENCE));
+        futures_util::future::try_join_all(telling).await.map(|_: Vec<()>| ())
+    }
+
+    pub async fn is_cleared(&self) -> Result<bool, ServerError> {
+        self.ask_any(Task::IsCleared).await
+    }
+
+    /// All timestamps are then of later epochs, once the nodes have heard of it.
+    pub async fn skip_epochs(&self, past: Epoch) -> Result<(), ServerError> {
+        crate::operate::commit(&self.options, Command::NextEpoch { spent: past }).await.map(drop)
+    }
+
     async fn order(&self, member: &Member, order: Order) -> Result<(), ServerError> {
         match self.order_directly(member, order).await {
             Err(ServerError::Unreachable { .. }) => {
@@ -378,6 +413,7 @@ impl Operator {
     ) -> Result<(), ServerError> {
         let task = match order {
             Order::EndStaleSessions => Task::EndStaleSessions,
+            Order::EndWriters => Task::EndWriters,
             Order::StartOver => Task::StartOver,
         };
         self.ask(member, task, READ_PATIENCE).await

@@ -24,6 +24,7 @@ use crate::{ClusterOptions, Histogram, ServerError, advice};
 pub(crate) const OLDEST_PREPARED: &str = "oldest_prepared_transaction_seconds";
 /// A transaction manager that is at work decides within moments.
 const OVERDUE_PREPARED_SECONDS: u64 = 60;
+pub(crate) const UNCLEARED: &str = "site_uncleared";
 pub(crate) const SPOOL_BYTES: &str = "spool_bytes";
 pub(crate) const SPOOL_PERCENT: &str = "spool_budget_percent";
 pub(crate) const SPOOL_STANDSTILL: &str = "archive_standstill_seconds";
@@ -306,7 +307,11 @@ fn about_prepared_transactions(nodes: &[Reached<NodeStatus>]) -> Option<String> 
 }
 
 fn about_archives(nodes: &[Reached<NodeStatus>]) -> Option<String> {
-    if highest(nodes, ARCHIVE_GAPS)? > 0 {
+    if highest(nodes, UNCLEARED)? > 0 {
+        return Some(
+            "this paired site takes no writes, since the other may have taken over; start its backup, and see that one's log".to_owned(),
+        );
+    } else if highest(nodes, ARCHIVE_GAPS)? > 0 {
         return Some(
             "an archive has a gap, so nothing newer can be restored from it; start its backup, which reads all rows again".to_owned(),
         );

@@ -1,11 +1,14 @@
-//! `tidepool backup`, `restore`, `standby` and `promote`.
+//! `tidepool backup`, `restore`, `standby`, `promote`, `step-down` and `lost-commits`.
 
 use std::cell::Cell;
+use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 use std::rc::Rc;
 
 use clap::Args;
-use tidepool_backup::{BackupOptions, PromoteOptions, Promoted, RestoreOptions, StandbyOptions};
+use tidepool_backup::{
+    BackupOptions, News, PromoteOptions, Promoted, RestoreOptions, StandbyOptions,
+};
 use tidepool_server::StopSignals;
 
 use crate::whereabouts::Whereabouts;
@@ -36,8 +39,16 @@ impl Backup {
             }
             return Ok(ExitCode::SUCCESS);
         }
-        let announce = |name: &str, time| println!("Backup {name} is complete, as of {time:.3}.");
         until_stopped(&stop, tidepool_backup::backup(cluster, &self.options, &stop, &announce))
+    }
+}
+
+fn announce(news: News) {
+    match news {
+        News::Restorable { series, time } => {
+            println!("Backup {series} is complete, as of {time:.3}.")
+        }
+        News::Serving(time) => println!("The standby serves reads, as of {time:.3}."),
     }
 }
 
@@ -93,9 +104,8 @@ pub struct Standby {
 impl Standby {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (cluster, stop) = (self.cluster.find()?, Rc::new(Cell::new(false)));
-        let announce = |time| println!("The standby serves reads, as of {time:.3}.");
         until_stopped(&stop, async {
-            match tidepool_backup::standby(cluster, &self.options, &stop, announce).await {
+            match tidepool_backup::standby(cluster, &self.options, &stop, &announce).await {
                 Err(promoted @ tidepool_backup::Error::Promoted) => println!("Done: {promoted}."),
                 outcome => outcome?,
             }
@@ -119,6 +129,38 @@ impl Promote {
         println!("Promoted. This cluster now takes writes.");
         println!("It has every commit that the first site acknowledged before {time:.6}");
         println!("It has none that began to commit there after {until:.6}");
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct StepDown {
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl StepDown {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        block_on(tidepool_backup::step_down(self.cluster.find()?))?;
+        println!("Stepped down. The place has every commit, and this site is a standby.");
+        println!("No site takes writes until you run `tidepool promote --from PLACE` at one.");
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct LostCommits {
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl LostCommits {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut output = BufWriter::new(io::stdout().lock());
+        block_on(tidepool_backup::lost_commits(self.cluster.find()?, |line| {
+            writeln!(output, "{line}")
+        }))?;
+        output.flush()?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -74,6 +74,12 @@ enum Command {
     Standby(Logged<backup::Standby>),
     /// Have a standby stop following and take writes, and say up to when it has the commits
     Promote(Logged<backup::Promote>),
+    /// End a paired first site's writes, and leave it a standby once the place has every commit
+    #[command(hide = true)]
+    StepDown(Logged<backup::StepDown>),
+    /// List the changes that only this paired site has, after another took over without its step-down
+    #[command(hide = true)]
+    LostCommits(Logged<backup::LostCommits>),
     /// Verify every tree, and the stores' copies against each other, while the cluster runs
     Check(Logged<operate::Check>),
     /// Go on after more stores were lost than a cluster can survive; this may lose commits
@@ -94,7 +100,10 @@ fn main() -> ExitCode {
     }
     let Arguments { command } = Arguments::parse();
     allow_many_connections();
-    if matches!(command, Command::Store(_) | Command::Backup(_)) {
+    if matches!(
+        command,
+        Command::Store(_) | Command::Backup(_) | Command::Standby(_) | Command::Promote(_)
+    ) {
         // Their files hold every row.
         rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     }
@@ -116,6 +125,8 @@ fn main() -> ExitCode {
         Command::Restore(restore) => restore.start_logging().and_then(backup::Restore::run),
         Command::Standby(standby) => standby.start_logging().and_then(backup::Standby::run),
         Command::Promote(promote) => promote.start_logging().and_then(backup::Promote::run),
+        Command::StepDown(step) => step.start_logging().and_then(backup::StepDown::run),
+        Command::LostCommits(list) => list.start_logging().and_then(backup::LostCommits::run),
         Command::Check(check) => check.start_logging().and_then(operate::Check::run),
         Command::AcceptLoss(accept_loss) => accept_loss.run(),
         Command::Import(options) => import::run(&options),

@@ -122,6 +122,9 @@ shortcuts! {
     /// A recovery opens before it has read the lost pages, and keeps the outlines. With history beyond the caches that saves
     /// seconds. It is off until someone other than its author has tried to break it. See `journal/lazy-replay.md`.
     LazyReplay = lazy_replay, OFF, Live;
+    /// `--paired`, `tidepool step-down` and `lost-commits`: two sites swap roles in seconds, with no loss and no copy.
+    /// It is off until someone other than its author has tried to break it. See `journal/switchover.md`.
+    Switchover = switchover, OFF, AtStart;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

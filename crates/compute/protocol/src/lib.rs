@@ -21,6 +21,7 @@ pub use post::{POST_BELL, Post, Roster};
 pub use premise::Premise;
 pub use request::{
     Awaited, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, Pick, ReadSet, Reply, Request,
-    RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write, standby_mark,
+    RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write, closed_mark,
+    standby_mark,
 };
 pub use schema::{ChangedTopic, Redefinition, Reliance, SchemaPremise, TopicHash, TopicSet};

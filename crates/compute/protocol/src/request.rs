@@ -62,6 +62,11 @@ pub fn standby_mark() -> RowKey {
     RowKey { tree: TreeId::RESTORE_STATE, key: b"standby"[..].into() }
 }
 
+/// The [`standby_mark`] of a site that takes no writes, but applies no other's either. Its prepared transactions keep their locks.
+pub fn closed_mark() -> Row {
+    Row::from_iter([tidepool_base::Field::Bytes(b"closed")])
+}
+
 #[derive(Clone, Debug)]
 pub enum Request {
     /// A timestamp at or above every commit acknowledged so far, on any node. One round trip.

@@ -11,7 +11,8 @@ use tidepool_base::{Change, Key, KeyRange, Row, RowBatch, Timestamp, Transaction
 use tidepool_txn::prepared::{Pledge, TwoPhase};
 use tidepool_txn::{
     Commit, Dispensed, Engine, EngineError, Interrupt, LockMode, Reply, Request, RowKey, Scan,
-    SchemaVersion, SequenceCall, TableLock, TableLockMode, WaitPolicy, Write, standby_mark,
+    SchemaVersion, SequenceCall, TableLock, TableLockMode, WaitPolicy, Write, closed_mark,
+    standby_mark,
 };
 
 type Result<T> = std::result::Result<T, EngineError>;
@@ -247,7 +248,11 @@ impl Errand {
             }
             _ => None,
         }));
-        if !promotes && (records.is_empty() || self.read(mark, None).await?.is_some()) {
+        if !promotes && records.is_empty() {
+            return Ok(None);
+        } else if let Some(mark) = self.read(mark, None).await?
+            && (!promotes || mark == closed_mark())
+        {
             return Ok(None);
         }
         let (snapshot, mut rest) = (self.snapshot().await?, Some(KeyRange::default()));

@@ -111,3 +111,8 @@ impl Inventory {
         self.names.get(&tree).filter(|_| !self.unpublished.contains(&tree)).map(String::as_str)
     }
 }
+
+/// The definition in a row of [`OBJECTS`], if it has one.
+pub fn object_in(row: &[u8]) -> Result<Option<Object>> {
+    stored::decode(row)
+}

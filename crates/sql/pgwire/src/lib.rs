@@ -29,8 +29,8 @@ pub use holder::Holder;
 pub use scram::scram_verifier;
 pub use server::{ClientCertificates, ClientOptions, Server, SetupError, TlsRequirement, Worker};
 pub use tidepool_session::{
-    Activity, AdvisoryLock, Answering, Courier, Delivery, Finding, Inquiry, Shortage, Signal,
-    StatementUsage, read_clock,
+    Activity, AdvisoryLock, Answering, Clearance, Courier, Delivery, Finding, Inquiry, Shortage,
+    Signal, StatementUsage, read_clock,
 };
 pub use tidepool_types::load_time_zones;
 pub use tls::self_signed_tls;

@@ -71,6 +71,7 @@ pub use script::Script;
 pub use session::Session;
 pub use shared::{NodeSessions, ThreadSessions};
 pub use signal::{Delivery, Signal};
+pub use standby::Clearance;
 pub use statement::{Prepared, STALE_PLAN};
 pub use statistics::{StatementUsage, Usage};
 pub use tidepool_feed::Reader;

@@ -41,6 +41,7 @@ pub struct NodeSessions {
     pub(crate) registered: Mutex<BTreeMap<i32, Registered>>,
     /// Counts the calls of [`Self::end_stale`].
     pub(crate) standby_reviews: AtomicU64,
+    pub(crate) clearance: Mutex<crate::Clearance>,
     first_process_id: AtomicI32,
     pub(crate) signals_in_flight: Semaphore,
     /// How many more transactions it may prepare before it counts those of the cluster again.
@@ -70,6 +71,7 @@ impl NodeSessions {
             registered: Mutex::default(),
             workers: Mutex::default(),
             standby_reviews: AtomicU64::new(0),
+            clearance: Mutex::default(),
             gauge: Arc::default(),
             inbox: Arc::default(),
             preparing_credit: AtomicI32::new(0),

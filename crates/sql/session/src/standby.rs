@@ -4,25 +4,58 @@
 //! another incarnation. A session begins no transaction in that before it has looked again.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use tidepool_base::Incarnation;
 use tidepool_catalog::{Errand, standby_mark};
 use tidepool_txn::EngineError;
 use tidepool_types::{Result, bail};
 
-use crate::shared::despite_recovery;
+use crate::shared::{Registered, despite_recovery};
 use crate::{NodeSessions, Session};
 
+const CLEARANCE_POLL: Duration = Duration::from_millis(5);
+
+/// Whether a node that has just started may take writes. Another site may have taken over meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Clearance {
+    #[default]
+    Given,
+    /// New sessions wait.
+    Awaited,
+    /// Sessions are as on a standby.
+    Withheld,
+}
+
 impl NodeSessions {
+    pub fn clearance(&self) -> Clearance {
+        *self.clearance.lock()
+    }
+
+    pub fn set_clearance(&self, clearance: Clearance) {
+        *self.clearance.lock() = clearance;
+    }
+
+    /// Whether some client's session has learned that it may write.
+    pub fn has_writers(&self) -> bool {
+        self.registered.lock().values().any(|it| it.is_standby == Some(false) && it.is_of_client())
+    }
+
     /// Ends the clients' sessions that have learned otherwise.
-    pub fn end_stale(&self, is_standby: bool) {
+    pub fn end_stale(&self, has_mark: bool) {
+        let is_standby = has_mark || self.clearance() == Clearance::Withheld;
         self.standby_reviews.fetch_add(1, SeqCst);
         for session in self.registered.lock().values() {
-            if session.is_standby == Some(!is_standby) && session.activity.lock().address.is_some()
-            {
+            if session.is_standby == Some(!is_standby) && session.is_of_client() {
                 session.interrupt.raise(EngineError::Terminated);
             }
         }
+    }
+}
+
+impl Registered {
+    fn is_of_client(&self) -> bool {
+        self.activity.lock().address.is_some()
     }
 }
 
@@ -62,10 +95,16 @@ impl Session {
     }
 
     async fn read_standby_mark(&self) -> Result<(bool, Incarnation)> {
-        despite_recovery(async || {
+        let read = async || {
             let errand = Errand::begin(self.thread.catalog.engine())?;
             Ok((errand.read(standby_mark(), None).await?.is_some(), errand.id().node))
-        })
-        .await
+        };
+        loop {
+            let (has_mark, reader) = despite_recovery(read).await?;
+            match self.thread.node.clearance() {
+                Clearance::Awaited if !has_mark => tokio::time::sleep(CLEARANCE_POLL).await,
+                clearance => return Ok((has_mark || clearance == Clearance::Withheld, reader)),
+            }
+        }
     }
 }

@@ -18,6 +18,7 @@ pub mod retiring;
 pub mod sealing;
 pub mod spool;
 pub mod standing_in;
+pub mod switchover;
 pub mod voters;
 pub mod witnesses;
 

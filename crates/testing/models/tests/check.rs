@@ -5,7 +5,7 @@ mod common;
 use common::expect_violation;
 use tidepool_models::{
     chains, confirmations, ghosts, guesses, handover, healing, inheritance, intents, leases,
-    refute, retiring, sealing, spool, standing_in, verify, voters, witnesses,
+    refute, retiring, sealing, spool, standing_in, switchover, verify, voters, witnesses,
 };
 
 fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
@@ -273,5 +273,22 @@ fn the_spool_needs_each_safeguard() {
     use spool::Safeguard::*;
     for safeguard in [HoldAtStart, LookAgain, Token, StoreFirst, CreateOnly, RisingFloor, LoudGap] {
         expect_violation(safeguard, refute(spool(Some(safeguard), safeguard == Token)));
+    }
+}
+
+fn switchover(without: Option<switchover::Safeguard>) -> switchover::Switchover {
+    switchover::Switchover { without, commits: 2, closings: 2, terms: 2 }
+}
+
+#[test]
+fn a_switchover_is_safe() {
+    println!("switchover: {} states", verify(switchover(None)));
+}
+
+#[test]
+fn a_switchover_needs_each_safeguard() {
+    use switchover::Safeguard::*;
+    for safeguard in [EndWriters, SameClosing, Handover, OneClaim, ApplyAll, StartClosed] {
+        expect_violation(safeguard, refute(switchover(Some(safeguard))));
     }
 }

@@ -13,6 +13,7 @@
 
 mod admission;
 mod bell;
+mod clearance;
 mod cores;
 mod courier;
 mod door;
@@ -92,6 +93,8 @@ pub(crate) struct Process {
     prefault: prefault::Prefault,
     prepared: Mutex<prepared::Census>,
     ways_back: Mutex<feed::WaysBack>,
+    /// No other site had taken over when this epoch began.
+    cleared_through: Mutex<Option<tidepool_base::Epoch>>,
     spool: Mutex<spool::Gauges>,
     /// Whether the last batch that it made had nothing but ticks.
     was_spool_idle: Mutex<bool>,
@@ -185,19 +188,22 @@ impl Process {
             Arc::new(Hub::new(index.into(), shard, shared.clone()))
         };
         let supervisor = Supervisor::new(identity, stores, rand::random()).of_build(this_build());
+        let clients = tidepool_pgwire::Server::new(&memory::client_options(&options))?;
+        clients.sessions().set_clearance(tidepool_pgwire::Clearance::Awaited);
         Ok(Process {
             supervisor: Mutex::new(supervisor),
             watched: watch::Sender::default(),
             catalogs: Arc::default(),
             hubs: (0..threads).map(hub).collect(),
             shared,
-            clients: tidepool_pgwire::Server::new(&memory::client_options(&options))?,
+            clients,
             options,
             secret,
             started: Instant::now(),
             prefault: prefault::Prefault::default(),
             prepared: Mutex::default(),
             ways_back: Mutex::default(),
+            cleared_through: Mutex::default(),
             spool: Mutex::default(),
             was_spool_idle: Mutex::default(),
             followers: Mutex::default(),

@@ -150,6 +150,13 @@ impl Process {
                 spool.standstill_seconds,
             ),
             (crate::status::ARCHIVE_GAPS, "Archives whose commits have been given up.", spool.gaps),
+            (
+                crate::status::UNCLEARED,
+                "1 while a paired site takes no writes after a full stop.",
+                u64::from(
+                    self.clients.sessions().clearance() == tidepool_pgwire::Clearance::Withheld,
+                ),
+            ),
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
             ("borrowed_rounds_total", "Rounds that siblings made.", borrowed_rounds),

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidepool_base::{Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
-use tidepool_catalog::{Errand, Inventory};
+use tidepool_catalog::{Errand, FeedState, Inventory};
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
-use tidepool_pgwire::Worker;
+use tidepool_pgwire::{Clearance, Worker};
 use tidepool_txn::intent::Uncommitted;
 use tidepool_txn::{Engine, EngineError, Scan};
 use tokio::time::sleep;
@@ -32,6 +32,7 @@ const MOST_PIECE_BYTES: usize = 16 << 20;
 /// Ends a piece among leaves that show nothing, so that a failure does not undo much work.
 const MOST_SCANS_PER_PIECE: usize = 32;
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+const WRITERS_POLL: Duration = Duration::from_millis(5);
 const WATERMARK_POLLS: usize = 400;
 
 pub(super) type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
@@ -110,6 +111,16 @@ pub(super) async fn perform(
                 async { super::standby::end_stale_sessions(&tasks.process, tasks.begin()?).await };
             reply(link, ending.await).await
         }
+        Task::EndWriters => reply_in_time(link, tasks.end_writers()).await,
+        Task::Clear(epoch) => {
+            let cleared = &tasks.process.cleared_through;
+            let earlier = *cleared.lock();
+            *cleared.lock() = earlier.max(Some(epoch));
+            reply(link, Ok(())).await
+        }
+        Task::IsCleared => {
+            reply(link, Ok(tasks.process.clients.sessions().clearance() == Clearance::Given)).await
+        }
         Task::PassOn(member, order) => {
             let Process { options, secret, .. } = &*tasks.process;
             let operator = Operator::with_secret(options.cluster.clone(), secret.clone());
@@ -159,6 +170,24 @@ impl Tasks {
     fn begin(&self) -> Outcome<Errand> {
         self.with_live(|_, _| ())?;
         Ok(Errand::begin(&(self.engine.clone() as Rc<dyn Engine>))?)
+    }
+
+    /// For a site that has been closed. Its slots would go on in another site's history, so they end too.
+    async fn end_writers(&self) -> Outcome<()> {
+        super::standby::end_stale_sessions(&self.process, self.begin()?).await?;
+        while self.process.clients.sessions().has_writers()
+            || self.with_live(|shard, _| shard.has_orphaned_commits())?
+        {
+            sleep(WRITERS_POLL).await;
+        }
+        let engine: Rc<dyn Engine> = self.engine.clone();
+        loop {
+            let feed = FeedState::read(&self.begin()?).await?;
+            if feed.scopes.is_empty() {
+                return Ok(());
+            }
+            tidepool_feed::abandon(&engine, &feed, "this site has stepped down").await?;
+        }
     }
 
     async fn scan(&self, tree: TreeId, range: KeyRange) -> Outcome<Option<Piece>> {

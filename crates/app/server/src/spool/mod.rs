@@ -81,6 +81,12 @@ pub enum Amendment {
         known: Vec<u32>,
         replaced: Vec<u32>,
     },
+    /// For a standby that takes over a series whose last segment has that token. It changes no cursor that is there.
+    Inherit {
+        tag: u32,
+        terms: Terms,
+        token: u64,
+    },
     /// For a process that goes on from the place's last segment.
     Take {
         tag: u32,
@@ -162,7 +168,7 @@ impl Spool {
         self.cursors.iter().filter(|it| it.1.gap.is_none()).map(|(&tag, cursor)| (tag, cursor))
     }
 
-    pub(crate) fn hindmost(&self) -> Option<Timestamp> {
+    fn hindmost(&self) -> Option<Timestamp> {
         self.unbroken().map(|it| it.1.stored).min()
     }
 
@@ -193,7 +199,10 @@ impl Spool {
     /// `snapshot` was taken after the new cursors were committed, and so after the floor had stopped.
     pub(crate) fn start_new_cursors(&mut self, snapshot: Timestamp) {
         let new = self.cursors.values_mut().filter(|it| it.stored == Timestamp::ZERO);
-        new.for_each(|cursor| cursor.stored = snapshot);
+        for cursor in new {
+            cursor.stored = snapshot;
+            cursor.pledges.iter_mut().for_each(|inherited| inherited.1 = snapshot);
+        }
     }
 
     /// `None` if it is refused.
@@ -201,6 +210,18 @@ impl Spool {
         match amendment {
             Amendment::Begin { tag, runner, terms, known, replaced } => {
                 self.begin(tag, runner, terms, &known, &replaced)?
+            }
+            Amendment::Inherit { tag, terms, token } => {
+                self.cursors.entry(tag).or_insert(Cursor {
+                    terms,
+                    stored: Timestamp::ZERO,
+                    runner: None,
+                    // So that an `End` for the cursor of an earlier term does not fit.
+                    beats: u64::from(token as u32),
+                    pledges: vec![(token, Timestamp::ZERO)],
+                    is_in_doubt: false,
+                    gap: None,
+                });
             }
             Amendment::Take { tag, runner, terms, token, stored } => {
                 let cursor = self.cursors.get_mut(&tag)?;

@@ -108,6 +108,7 @@ mod strangers;
 mod stuck_logs;
 mod stuck_pages;
 mod switches;
+mod switchovers;
 mod takeovers;
 mod threads;
 mod thresholds;

@@ -257,3 +257,16 @@ fn directories_of_one_name_on_two_machines_are_two_places() {
     assert_eq!(payments(&restore(&disks[0], &[])), ["1", "2", "3"]);
     assert_eq!(payments(&restore(&disks[1], &[])), ["1", "2"]);
 }
+
+#[test]
+fn a_backup_that_is_away_does_not_make_another_seem_behind() {
+    let (shop, archive) = shop("--nodes 1");
+    stop(followed(&shop, &shop.scratch().join("other")));
+    let _backup = followed(&shop, &archive);
+    eventually("commits are spooled", || shop.metric("tidepool_spool_bytes") > 0.0);
+    for id in 2..12 {
+        pay(&shop, id);
+        std::thread::sleep(Duration::from_millis(400));
+        succeed(shop.tidepool(&["restore", "--dry-run", "--from"]).arg(&archive));
+    }
+}

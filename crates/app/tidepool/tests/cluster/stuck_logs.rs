@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidepool_testbed::{Relay, eventually, succeed};
+use tidepool_testbed::{Background, Relay, eventually, succeed};
 
 use crate::control::behind_relays;
 use crate::greedy_clients::raw;
@@ -11,17 +11,20 @@ use crate::start;
 
 #[test]
 fn the_status_says_that_logs_are_not_being_trimmed() {
-    let cluster = start("--nodes 1");
-    let (relays, _running) = behind_relays(&cluster, "node0");
+    let (cluster, archive) = (start("--nodes 1"), tempfile::tempdir().unwrap());
     let says_so = || succeed(&mut cluster.tidepool(&["status"])).contains("not being trimmed");
-    let mut client = cluster.connect(0);
-    client.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (1)").unwrap();
+    let mut backup = cluster.tidepool(&["backup", "--follow", "--spool-mib", "2", "--to"]);
+    let mut backup = Background::start(backup.arg(archive.path()));
+    assert!(backup.output_line().contains("is complete"));
     assert!(!says_so());
 
-    relays.iter().for_each(Relay::cut_pages);
-    client.batch_execute("INSERT INTO t VALUES (2)").unwrap();
+    // This takes over half of the spool's budget, so the logs then wait for the backup.
+    backup.pause();
+    let noise =
+        "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 80000) n GROUP BY n % 100";
+    cluster.connect(0).batch_execute(&format!("CREATE TABLE t AS {noise}")).unwrap();
     eventually("the status says so", says_so);
-    relays.iter().for_each(Relay::heal);
+    backup.resume();
     eventually("it no longer does", || !says_so());
 }
 

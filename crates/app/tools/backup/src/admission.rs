@@ -8,18 +8,25 @@ use crate::Error;
 use crate::archive::{Archive, Series};
 use crate::dispute::{self, Claim};
 use crate::history::{self, History, LastNote};
+use crate::pairing::Pairing;
 use crate::survey::Survey;
 use crate::target::{Stage, Target};
 
-/// Fails unless the cluster's logs have all that is written to it, and the place is its own.
+/// Fails unless the cluster's logs have all that is written to it, and the place is its own. Returns the id that it goes by there.
 pub(crate) async fn check_source(source: &Target, archive: &Archive) -> Result<ClusterId, Error> {
     let copied = match source.state().await?.map(|state| state.stage) {
-        None | Some(Stage::EarlierRestored) => None,
+        None
+        | Some(Stage::EarlierRestored | Stage::Closing | Stage::Open | Stage::Deposed { .. }) => {
+            None
+        }
         Some(Stage::Restored { goal, .. }) => Some(goal.series),
         Some(Stage::Promoted(position)) => Some(position.series),
         Some(_) => return Err(Error::IsCopying),
     };
-    let cluster = source.patience.persist(async || Ok(source.operator.cluster().await?)).await?;
+    let cluster = match Pairing::through(source, archive).await? {
+        Some(pairing) => pairing.expect_no_successor(archive).await.map(|()| pairing.identity)?,
+        None => source.cluster().await?,
+    };
     // A series of the last release does not say whose it is, but none is of its own copy.
     let is_foreign = |series: &Series| match series.origin() {
         Some(origin) => origin.cluster != cluster,
@@ -59,6 +66,8 @@ pub(crate) async fn check_history(
         Err(Error::ForkedPlace { .. } | Error::OriginalsPlace { .. })
             if !is_surely_the_copy(&source.operator, fingerprints, &own, &recent).await =>
         {
+            // Another site may just have taken over.
+            check_source(source, archive).await?;
             Claim::of(&own, &recent).leave_in(archive).await;
         }
         Err(_) => {}
@@ -96,7 +105,7 @@ async fn judge(
     own: &History,
     recent: &[(Survey, Option<LastNote>)],
 ) -> Result<(), Error> {
-    let present = source.patience.persist(async || Ok(source.operator.snapshot().await?)).await?;
+    let present = source.snapshot().await?;
     let place = archive.place.to_string();
     // A series that names this cluster was let in after the same look at the nameless ones.
     let is_claimed = recent.iter().any(|(survey, _)| survey.series.origin().is_some());

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::Note;
 use crate::moments::Clock;
+use crate::pairing::Reign;
 use crate::{Error, envelope};
 
 /// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
@@ -88,6 +89,8 @@ pub(crate) struct Segment {
     pub clock: Option<Clock>,
     /// Whether the cluster had later commits when it was read.
     pub is_behind: bool,
+    /// If the site is paired.
+    pub reign: Option<Reign>,
 }
 
 /// What the other series of a place need to know of a [`Segment`]. It can be read without the key.
@@ -225,14 +228,47 @@ impl Archive {
         prefix: &str,
     ) -> Result<Vec<(String, Option<Contents>)>, Error> {
         let mut notices = Vec::new();
-        let files = self.store.list_with_delimiter(None).await?.objects.into_iter();
-        for name in files.map(|it| it.location.to_string()).filter(|it| it.starts_with(prefix)) {
+        for name in self.notice_names(prefix).await? {
             match self.get(&name).await.and_then(|bytes| envelope::open(&name, None, &bytes)) {
                 Err(error) if !error.is_of_one_file() => return Err(error),
                 contents => notices.push((name, contents.ok())),
             }
         }
         Ok(notices)
+    }
+
+    pub async fn notice_names(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        let files = self.store.list_with_delimiter(None).await?.objects.into_iter();
+        Ok(files.map(|it| it.location.to_string()).filter(|it| it.starts_with(prefix)).collect())
+    }
+
+    /// A notice that is *sealed* needs the key, so no one can forge it.
+    pub async fn get_sealed<Contents: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<Contents>, Error> {
+        match self.get(name).await {
+            Err(Error::Missing(_)) => Ok(None),
+            bytes => envelope::open(name, self.key.as_ref(), &bytes?).map(Some),
+        }
+    }
+
+    /// Says whether there was none of that name.
+    pub async fn create_sealed(
+        &self,
+        name: &str,
+        contents: &impl Serialize,
+    ) -> Result<bool, Error> {
+        let bytes = envelope::seal(name, self.key.as_ref(), &[], contents);
+        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            outcome => Ok(outcome.map(|_| true)?),
+        }
+    }
+
+    pub async fn replace_sealed(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
+        let bytes = envelope::seal(name, self.key.as_ref(), &[], contents);
+        Ok(self.store.put(&name.into(), bytes.into()).await.map(drop)?)
     }
 
     pub async fn delete_notice(&self, name: &str) -> Result<(), Error> {
@@ -295,13 +331,19 @@ pub(crate) struct Origin {
     pub tag: Option<SeriesTag>,
 }
 
-impl Series {
-    /// `None` for a series of the last release.
-    pub fn origin(&self) -> Option<Origin> {
-        let mut numbers = self.name.split('_').skip(1).map(|it| it.parse().ok());
+impl Origin {
+    /// `None` for a series of the first release.
+    pub fn of(series: &str) -> Option<Origin> {
+        let mut numbers = series.split('_').skip(1).map(|it| it.parse().ok());
         let (cluster, start) = (ClusterId(numbers.next()??), Timestamp(numbers.next()??));
         let tag = numbers.next().and_then(|tag| tag?.try_into().ok()).map(SeriesTag);
         Some(Origin { cluster, start, tag })
+    }
+}
+
+impl Series {
+    pub fn origin(&self) -> Option<Origin> {
+        Origin::of(&self.name)
     }
 
     /// Whether a failure of the place is still to be waited out.

@@ -18,9 +18,9 @@ use tidepool_net::Secret;
 use crate::Error;
 
 const MAGIC: &[u8] = b"tidepool backup";
-/// Earlier formats are read too. Their segments lack up to [`LATER_FIELDS`].
+/// Earlier formats are read too. Earlier segments lack up to [`LATER_FIELDS`].
 const FORMAT: u8 = 8;
-const LATER_FIELDS: usize = 5;
+const LATER_FIELDS: usize = 6;
 const FIRST_WITH_LABEL: u8 = 7;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;
@@ -65,7 +65,7 @@ pub(crate) fn open<Contents: DeserializeOwned>(
 ) -> Result<Contents, Error> {
     let damaged = |problem| Error::Damaged { file: name.to_owned(), problem };
     let locked = |problem| Error::Key { file: name.to_owned(), problem };
-    let Verified { format, label, rest } = verify(name, file)?;
+    let Verified { label, rest } = verify(name, file)?;
     let decrypted;
     let body = match (rest, key) {
         ([PLAIN, body @ ..], None) => body,
@@ -83,16 +83,13 @@ pub(crate) fn open<Contents: DeserializeOwned>(
         _ => return Err(damaged("is cut short")),
     };
     let mut encoded = decompress(body).ok_or(damaged("cannot be decompressed"))?;
-    if format < FORMAT {
-        // Each reads as `None`, or as empty.
-        encoded.extend([0; LATER_FIELDS]);
-    }
+    // Each reads as `None`, or as empty.
+    encoded.extend([0; LATER_FIELDS]);
     postcard::from_bytes(&encoded).map_err(|_| damaged("cannot be decoded"))
 }
 
 /// A file whose checksum is right.
 pub(crate) struct Verified<'a> {
-    format: u8,
     pub label: &'a [u8],
     rest: &'a [u8],
 }
@@ -100,16 +97,14 @@ pub(crate) struct Verified<'a> {
 pub(crate) fn verify<'a>(name: &str, file: &'a [u8]) -> Result<Verified<'a>, Error> {
     let intact = file.split_last_chunk().filter(|(rest, sum)| **sum == checksum(name, rest));
     match intact.and_then(|(rest, _)| rest.strip_prefix(MAGIC)) {
-        Some([format @ FIRST_WITH_LABEL..=FORMAT, rest @ ..]) => {
+        Some([FIRST_WITH_LABEL..=FORMAT, rest @ ..]) => {
             let parts = rest.split_first_chunk().and_then(|(length, rest)| {
                 rest.split_at_checked(u16::from_le_bytes(*length).into())
             });
             let short = || Error::Damaged { file: name.to_owned(), problem: "is cut short" };
-            parts.map(|(label, rest)| Verified { format: *format, label, rest }).ok_or_else(short)
+            parts.map(|(label, rest)| Verified { label, rest }).ok_or_else(short)
         }
-        Some([format @ OLDEST_FORMAT..FIRST_WITH_LABEL, rest @ ..]) => {
-            Ok(Verified { format: *format, label: &[], rest })
-        }
+        Some([OLDEST_FORMAT..FIRST_WITH_LABEL, rest @ ..]) => Ok(Verified { label: &[], rest }),
         Some(&[found, ..]) => Err(Error::Format { file: name.to_owned(), found, expected: FORMAT }),
         _ => Err(Error::Damaged { file: name.to_owned(), problem: "fails its checksum" }),
     }

@@ -171,6 +171,51 @@ pub enum Error {
     TooFar,
     #[error("this cluster has freed {0:?}, so it takes a new one to follow")]
     FreedTree(TreeId),
+    #[error("paired sites are not yet ready for use")]
+    SwitchedOff,
+    #[error(
+        "the sites are not paired. Give --paired to the first site's `backup --follow`, and then to the standby"
+    )]
+    NotPaired,
+    #[error(
+        "this cluster is paired through another place than {0}. Is it the right one, and mounted? \
+         `backup --retire --paired` ends the pairing"
+    )]
+    PairedElsewhere(String),
+    #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]
+    CarelessPlace(String),
+    #[error("this site stays as it is, because {0}")]
+    CannotStepDown(String),
+    #[error(
+        "this site is closed, but its backup has not stored the handover. See that it runs, and \
+         run this again. Or open the site again with `promote`"
+    )]
+    HandoverHeldUp,
+    #[error(
+        "the first site is not known to have stepped down. Run `tidepool step-down` there, and give --from \
+         here. If that site is lost, do without its last commits with --accept-loss"
+    )]
+    NoHandover,
+    #[error("another site has claimed the place first")]
+    Outclaimed,
+    #[error(
+        "another site has taken over, so this one takes no more writes. `tidepool lost-commits` lists \
+         what only it has"
+    )]
+    Deposed,
+    #[error(
+        "another site may have taken over while this one was down. Give --from to find out, or open \
+         it all the same with --accept-loss"
+    )]
+    Uncleared,
+    #[error(
+        "no other site is known to have taken over from this one. Its `backup --follow --paired` finds that out"
+    )]
+    NotDeposed,
+    #[error("the spool has not kept this site's last commits. Compare its tables with the other's")]
+    NotKept,
+    #[error("cannot print")]
+    Output(#[source] std::io::Error),
 }
 
 impl Error {

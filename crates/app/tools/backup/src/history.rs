@@ -49,7 +49,13 @@ pub(crate) fn is_note(row: &RowKey) -> bool {
     row.tree == RESTORE_STATE && row.key.starts_with(PREFIX.as_bytes())
 }
 
-fn number_in(row: &[u8]) -> Option<i64> {
+/// The write of a note for a series, with that number.
+pub(crate) fn note_of(series: &Series, Timestamp(number): Timestamp) -> (RowKey, Change) {
+    let row = RowKey { tree: RESTORE_STATE, key: key_of(&series.name) };
+    (row, Change::Put(Row::from_iter([Field::Integer(number as i64)])))
+}
+
+pub(crate) fn number_in(row: &[u8]) -> Option<i64> {
     if let Field::Integer(number) = Fields::of(row).next()? { Some(number) } else { None }
 }
 

@@ -13,19 +13,24 @@ mod error;
 mod first_site;
 mod history;
 mod large;
+mod lost;
 mod moments;
 mod new_directory;
 mod pace;
 mod pages;
+mod pairing;
 mod patience;
 mod plan;
 mod restore;
+mod roles;
 mod rows;
 mod shipping;
 mod standby;
 mod starting;
+mod stepping_down;
 mod survey;
 mod take;
+mod taking_over;
 mod target;
 #[cfg(test)]
 mod tests;
@@ -35,8 +40,11 @@ mod uplink;
 use std::num::NonZeroUsize;
 
 pub use error::Error;
+pub use lost::lost_commits;
 pub use restore::{RestoreOptions, restore};
+pub use roles::News;
 pub use standby::{PromoteOptions, Promoted, StandbyOptions, promote, standby};
+pub use stepping_down::step_down;
 pub use take::{BackupOptions, backup, retire};
 
 const MAX_USUAL_JOBS: usize = 48;

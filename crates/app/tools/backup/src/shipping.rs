@@ -17,7 +17,7 @@ use crate::archive::{Segment, aside};
 use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::{self, Notes};
 use crate::patience::Patience;
-use crate::target::Target;
+use crate::target::{Target, is_of_copying};
 use crate::{Error, moments};
 
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -135,6 +135,8 @@ pub(crate) struct Shipper<'a> {
     /// Of the last segment.
     token: Option<u64>,
     pub archived: Timestamp,
+    /// In which the last segment was read.
+    pub epoch: Option<Epoch>,
     /// Whatever was acknowledged before this is at or below `archived`.
     time: jiff::Timestamp,
     census: Option<(Instant, Census)>,
@@ -164,7 +166,15 @@ impl<'a> Shipper<'a> {
         }
         let spool = source.patience.persist(async || seat.advance(Timestamp::ZERO).await).await?;
         let archived = spool.cursors[&tag].stored;
-        Ok(Shipper { seat, token: None, archived, time, census: None, stores: Default::default() })
+        Ok(Shipper {
+            seat,
+            token: None,
+            epoch: None,
+            archived,
+            time,
+            census: None,
+            stores: Default::default(),
+        })
     }
 
     /// `None` unless this cluster has made the series' last segment, and kept all commits since.
@@ -181,6 +191,7 @@ impl<'a> Shipper<'a> {
         Ok(source.patience.persist(taking).await?.then(|| Shipper {
             seat: Seat { operator, tag, runner },
             token: Some(token),
+            epoch: None,
             archived: end.through,
             time: end.time,
             census: None,
@@ -211,48 +222,38 @@ impl<'a> Shipper<'a> {
         let spool = seat.advance(after).await?;
         let census = Census::refresh(&mut self.census, operator).await?;
         let asked = jiff::Timestamp::now();
-        let Mark { through: present, view, newest_incarnation } = operator.mark().await?;
+        let mark @ Mark { through: present, newest_incarnation, .. } = operator.mark().await?;
         let until = jiff::Timestamp::now();
-        self.check_past(present.epoch()).await?;
+        // A site that has taken the series over has nothing for it from before its cursor.
+        let start = after.max(spool.cursors[&tag].stored);
+        self.check_past(start, present.epoch()).await?;
 
-        let is_spooled = after < spool.through;
-        let (logs, through) = match is_spooled {
-            true => match spool.read(operator, after).await? {
-                Some(read) => read,
-                None => {
-                    // Its reels may have been dropped for another process, or at the budget.
-                    seat.advance(after).await?;
-                    return Err(seat.give_up("the spool is damaged").await);
-                }
-            },
-            false => {
-                let logs = Logs::read(operator, &view, after, present).await?;
-                let through = logs.through();
-                (vec![logs], through)
-            }
+        let is_spooled = start < spool.through;
+        let Some((logs, through)) = read_commits(operator, &spool, start, &mark).await? else {
+            // Its reels may have been dropped for another process, or at the budget.
+            seat.advance(after).await?;
+            return Err(seat.give_up("the spool is damaged").await);
         };
         let pledge @ Pledge { token, .. } = Pledge::new(self.tag());
         let log_bytes = logs.iter().map(Logs::size_bytes).sum();
         let spool = seat
             .amend(Amendment::Pledge { tag, runner, previous: self.token, token, through })
             .await?;
-        if !is_spooled && spool.through > after {
+        if !is_spooled && spool.through > start {
             return Ok(None);
         }
 
-        let merging = move || {
-            let mut parts = logs.into_iter().map(Logs::merge);
-            let first = parts.next().unwrap_or(Ok(Vec::new()))?;
-            parts.try_fold(first, |mut all, part| part.map(|it| all.extend(it)).map(|()| all))
-        };
-        let mut writes = aside(merging).await?;
+        let mut writes = merge(logs).await?;
         let moments = Vec::from_iter(
             take_sightings(&mut writes).into_iter().filter_map(moments::of_sighting),
         );
-        writes.retain(|(_, row, _)| row.tree != TreeId::EVENTS);
-        if writes.iter().any(is_of_a_restore) {
-            return Err(seat.give_up("the cluster is being restored").await);
+        if writes.iter().any(|(_, row, change)| is_of_copying(row, change)) {
+            return Err(seat
+                .give_up("the cluster is being restored, or has become a standby")
+                .await);
         }
+        let is_local = |row: &RowKey| row.tree == RESTORE_STATE && !history::is_note(row);
+        writes.retain(|(_, row, _)| row.tree != TreeId::EVENTS && !is_local(row));
         // If the cluster has died just now, the segment is as good as unread, and must not stand in the way of its next series.
         if !notes.cover(&writes).await {
             seat.advance(after).await?;
@@ -264,7 +265,7 @@ impl<'a> Shipper<'a> {
             true => asked,
             false => moments.iter().map(|it| it.asked.min(asked)).fold(self.time, Ord::max),
         };
-        (self.token, self.archived) = (Some(token), through);
+        (self.token, self.archived, self.epoch) = (Some(token), through, Some(present.epoch()));
         let segment = Segment {
             after,
             through,
@@ -283,8 +284,8 @@ impl<'a> Shipper<'a> {
     }
 
     /// A cursor outlasts a full stop, in which the cluster may have lost commits, or been replaced by a copy.
-    async fn check_past(&mut self, epoch: Epoch) -> Result<(), Error> {
-        if epoch.0 >= self.archived.epoch().0 + LEAST_LEAP {
+    async fn check_past(&mut self, start: Timestamp, epoch: Epoch) -> Result<(), Error> {
+        if epoch.0 >= start.epoch().0 + LEAST_LEAP {
             return Err(self.seat.give_up("the cluster has accepted a loss").await);
         } else if epoch != self.stores.0 {
             let present = self.seat.operator.fingerprints().await;
@@ -298,7 +299,27 @@ impl<'a> Shipper<'a> {
     }
 }
 
-/// A restore writes its pages past the logs.
-fn is_of_a_restore((_, row, _): &(Timestamp, RowKey, Change)) -> bool {
-    row.tree == RESTORE_STATE && !history::is_note(row)
+/// The next commits above `after`, and how far they go. `None` if the spool lacks some. Those from the logs are
+/// complete only if the spool has not passed `after` by the end.
+pub(crate) async fn read_commits(
+    operator: &Operator,
+    spool: &Spool,
+    after: Timestamp,
+    mark: &Mark,
+) -> Result<Option<(Vec<Logs>, Timestamp)>, Error> {
+    if after < spool.through {
+        return Ok(spool.read(operator, after).await?);
+    }
+    let logs = Logs::read(operator, &mark.view, after, mark.through).await?;
+    let through = logs.through();
+    Ok(Some((vec![logs], through)))
+}
+
+pub(crate) async fn merge(logs: Vec<Logs>) -> Result<Vec<(Timestamp, RowKey, Change)>, Error> {
+    let merging = move || {
+        let mut parts = logs.into_iter().map(Logs::merge);
+        let first = parts.next().unwrap_or(Ok(Vec::new()))?;
+        parts.try_fold(first, |mut all, part| part.map(|it| all.extend(it)).map(|()| all))
+    };
+    Ok(aside(merging).await?)
 }

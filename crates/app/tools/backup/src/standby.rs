@@ -18,18 +18,20 @@ use tokio::time::{Instant, sleep};
 use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
 use crate::crossing::Crossing;
 use crate::history::LastNote;
+use crate::pairing::{Pairing, Report, expect_switch};
 use crate::patience::Patience;
 use crate::plan::{Consent, Goal, Plan, Wish};
+use crate::roles::{News, Site};
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
-use crate::{Error, dispute, first_site, restore, survey};
+use crate::{BackupOptions, Error, dispute, first_site, restore, survey, taking_over};
 
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, clap::Parser)]
 pub struct StandbyOptions {
     /// Where `tidepool backup --follow` writes
     #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
@@ -45,6 +47,19 @@ pub struct StandbyOptions {
     /// How long readers may hold up the first site's DDL, and all that follows it, before they are ended
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_STANDBY_MAX_DELAY", default_value = "30s")]
     max_delay: jiff::SignedDuration,
+    /// Pair this site with the first, whose backup is given it too, so that they can swap roles
+    #[arg(long, env = "TIDEPOOL_PAIRED", hide = true)]
+    paired: bool,
+}
+
+impl StandbyOptions {
+    /// For when a paired first site has stepped down. The rest comes from the environment.
+    pub(crate) fn usual(place: &str, key: KeyOptions) -> StandbyOptions {
+        StandbyOptions {
+            key,
+            ..<StandbyOptions as clap::Parser>::parse_from(["standby", "--from", place])
+        }
+    }
 }
 
 #[derive(Clone, clap::Args)]
@@ -70,19 +85,42 @@ pub struct Promoted {
     pub until: jiff::Timestamp,
 }
 
-/// Fills a new cluster, calls `on_serving`, and follows until `stop` is set or it is promoted.
+/// Fills a new cluster, and follows until `stop` is set or, unless it is paired, it is promoted.
 pub async fn standby(
     cluster: ClusterOptions,
     options: &StandbyOptions,
     stop: &Rc<Cell<bool>>,
-    on_serving: impl FnOnce(jiff::Timestamp),
+    announce: &dyn Fn(News),
 ) -> Result<(), Error> {
-    let target = Target::open(cluster, Patience::until(stop)).await?;
+    if options.paired {
+        expect_switch()?;
+    }
+    let target = &Target::open(cluster, Patience::until(stop)).await?;
     let mut archive = Archive::open(&options.from, &options.key, false)?;
     archive.chosen.clone_from(&options.folder);
+    if Pairing::of(target).await?.is_none() {
+        if options.paired && Report::of_others(target, &archive).await?.is_empty() {
+            return Err(Error::NotPaired);
+        }
+        let site = Site { target, archive: &archive, stop, announce };
+        fill(&site, options).await?;
+        if !options.paired {
+            return follow(&site, options).await;
+        }
+        let series = Follower::load(target, &archive).await?.series;
+        Pairing::make(target, &archive, &series).await?;
+    }
+    Pairing::expect_no_other(target, &archive).await?;
+    archive.outlasts_outages = true;
+    let site = Site { target, archive: &archive, stop, announce };
+    site.serve(&BackupOptions::usual(&options.from, options.key.clone()), options).await
+}
+
+async fn fill(site: &Site<'_>, options: &StandbyOptions) -> Result<(), Error> {
+    let Site { target, archive, stop, .. } = *site;
     let consent = Consent { accepts_loss: false, folder: options.folder.clone() };
     while let Err(error) =
-        restore::fill(&target, &archive, Wish::Standby, &consent, options.jobs).await
+        restore::fill(target, archive, Wish::Standby, &consent, options.jobs).await
     {
         // Until the copy has begun, the options are more likely wrong than anything briefly down.
         if !error.may_pass() || stop.get() || target.state().await?.is_none() {
@@ -92,7 +130,12 @@ pub async fn standby(
         tracing::error!(%error, cause, "the first copy is held up; trying again");
         sleep(RETRY_PAUSE).await;
     }
-    let mut follower = match Follower::load(&target, &archive).await {
+    Ok(())
+}
+
+pub(crate) async fn follow(site: &Site<'_>, options: &StandbyOptions) -> Result<(), Error> {
+    let Site { target, archive, stop, announce } = *site;
+    let mut follower = match Follower::load(target, archive).await {
         Err(Error::NoStandby) => return Err(Error::NotEmpty),
         follower => follower?,
     };
@@ -101,7 +144,7 @@ pub async fn standby(
         Err(error) if !error.may_pass() => return Err(error),
         _ => {}
     }
-    on_serving(follower.at.position.time);
+    announce(News::Serving(follower.at.position.time));
     let (mut heard, max_delay) = (Instant::now(), options.max_delay.unsigned_abs());
     while !stop.get() {
         match target.overriding_readers(max_delay, follower.step()).await {
@@ -144,6 +187,10 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
         options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
     archive.iter_mut().for_each(|it| it.chosen.clone_from(&options.folder));
     let consent = Consent { accepts_loss: options.accept_loss, folder: options.folder.clone() };
+    let paired = taking_over::promote(&target, archive.as_ref(), &consent);
+    if let Some(promoted) = target.overriding_readers(POLL, paired).await? {
+        return Ok(promoted);
+    }
     if let Some(archive) = &archive
         && let Some(State { stage: Stage::Following(position), .. }) = target.state().await?
     {
@@ -157,7 +204,11 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
 }
 
 /// Comes before the standby catches up, since it can't go back.
-async fn expect_chosen(archive: &Archive, at: &Position, consent: &Consent) -> Result<(), Error> {
+pub(crate) async fn expect_chosen(
+    archive: &Archive,
+    at: &Position,
+    consent: &Consent,
+) -> Result<(), Error> {
     let own = archive.series(at.series.clone());
     let mut surveys = survey::all(archive).await?;
     surveys.retain(|it| it.series.name == own.name || it.may_continue(&own) && it.is_complete());
@@ -188,11 +239,7 @@ async fn take_over(
             },
             Stage::Promoting(position) => {
                 target.operator.skip_incarnations(position.newest_incarnation).await?;
-                // No one will finish what the first site was loading.
-                let unfinished =
-                    trees_at(target, &position).await?.unnamed().into_iter().map(garbage);
-                let changes = unfinished.chain(target.skip_of_transaction_ids().await?);
-                let changes = changes.chain([(standby_mark(), Change::Delete)]).collect();
+                let changes = opening_changes(target, &position).await?;
                 (turn, Stage::Promoted(position), changes)
             }
             Stage::Promoted(Position { time, until, .. }) => {
@@ -207,6 +254,17 @@ async fn take_over(
     }
 }
 
+/// Of the turn after which a standby takes writes.
+pub(crate) async fn opening_changes(
+    target: &Target,
+    position: &Position,
+) -> Result<Vec<(RowKey, Change)>, Error> {
+    // No one will finish what the first site was loading.
+    let unfinished = trees_at(target, position).await?.unnamed().into_iter().map(garbage);
+    let changes = unfinished.chain(target.skip_of_transaction_ids().await?);
+    Ok(changes.chain([(standby_mark(), Change::Delete)]).collect())
+}
+
 async fn trees_at(target: &Target, position: &Position) -> Result<LiveTrees, Error> {
     let mut trees = LiveTrees::default();
     for source in LiveTrees::SOURCES {
@@ -217,12 +275,12 @@ async fn trees_at(target: &Target, position: &Position) -> Result<LiveTrees, Err
     Ok(trees)
 }
 
-struct Follower<'a> {
+pub(crate) struct Follower<'a> {
     target: &'a Target,
     archive: &'a Archive,
     series: Series,
     /// As of the last segment that the cluster is known to have taken.
-    at: Cursor,
+    pub at: Cursor,
     /// The next, if it has been read meanwhile.
     next: Option<Schedule>,
     /// The rows of the transactions that were unfinished at a goal which proved too far. It is worth trying again once one has gone.
@@ -230,7 +288,7 @@ struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    async fn load(target: &'a Target, archive: &'a Archive) -> Result<Follower<'a>, Error> {
+    pub async fn load(target: &'a Target, archive: &'a Archive) -> Result<Follower<'a>, Error> {
         let (turn, position) = match target.state().await? {
             Some(State { turn, stage: Stage::Following(position) }) => (turn, position),
             Some(State { stage: Stage::Promoting(_) | Stage::Promoted(_), .. }) => {
@@ -258,7 +316,7 @@ impl<'a> Follower<'a> {
     }
 
     /// Applies the next segments, and says whether there were any.
-    async fn step(&mut self) -> Result<bool, Error> {
+    pub async fn step(&mut self) -> Result<bool, Error> {
         let Schedule { waves, end, .. } = match self.next.take() {
             Some(schedule) => schedule,
             None => match self.schedule(self.at.clone()).await {
@@ -370,7 +428,7 @@ impl<'a> Follower<'a> {
     }
 
     /// Returns once the standby has every commit that the archive could restore.
-    async fn catch_up(&mut self, accepts_loss: bool) -> Result<(), Error> {
+    pub async fn catch_up(&mut self, accepts_loss: bool) -> Result<(), Error> {
         loop {
             let outcome = self.finish_series().await;
             if outcome.as_ref().is_err_and(|error| !error.is_gap()) {

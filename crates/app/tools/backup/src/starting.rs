@@ -99,6 +99,7 @@ pub(crate) async fn next<'a>(
         if await_turn(source, rivals_in, stop).await? && stop.get() {
             return Ok(None);
         }
+        check_source(source, archive).await?;
         // One that has begun since then is a rival, and not a leftover.
         let known = Vec::from_iter(spool.cursors.into_keys());
         let mut replaced = cursors_of(source, Some(archive), terms).await?;
@@ -125,10 +126,7 @@ async fn resume_or_begin<'a>(
     let mut parting = None;
     match cursor {
         Some(cursor) if cursor.has_pledged(pledge.token) => {
-            let (stores, present) = (
-                operator.fingerprints().await,
-                source.patience.persist(async || Ok(operator.snapshot().await?)).await?,
-            );
+            let (stores, present) = (operator.fingerprints().await, source.snapshot().await?);
             if present.epoch() != end.through.epoch() {
                 check_history(source, archive, &stores, None).await?;
             }

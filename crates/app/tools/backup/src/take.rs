@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::Timestamp;
+use tidepool_base::{Epoch, Timestamp};
 use tidepool_server::{Amendment, ClusterOptions, Fingerprint, Milestone, Shipped, Terms};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -17,11 +17,13 @@ use crate::audit::Audit;
 use crate::history::Notes;
 use crate::moments::Clock;
 use crate::pace::Pace;
+use crate::pairing::{Pairing, Reign, expect_switch};
 use crate::patience::Patience;
+use crate::roles::{News, Site};
 use crate::shipping::Shipper;
 use crate::starting::{self, Start};
-use crate::target::Target;
-use crate::{Error, jobs_for, moments, rows};
+use crate::target::{Position, Target};
+use crate::{Error, StandbyOptions, jobs_for, moments, rows};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
@@ -34,7 +36,7 @@ const FINGERPRINT_INTERVAL: Duration = Duration::from_secs(2);
 const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 const LOST_TREE_PAUSE: Duration = Duration::from_secs(10);
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, clap::Parser)]
 pub struct BackupOptions {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables. It can hold many backups
     #[arg(long, env = "TIDEPOOL_BACKUP_TO")]
@@ -44,6 +46,9 @@ pub struct BackupOptions {
     /// Then go on archiving commits until stopped, so that any later moment can be restored
     #[arg(long, env = "TIDEPOOL_FOLLOW")]
     follow: bool,
+    /// With --follow, pair this site with the standbys that are given it too. With --retire, end that
+    #[arg(long, env = "TIDEPOOL_PAIRED", hide = true)]
+    paired: bool,
     /// With --follow, how often to read all rows again, which keeps a restore short
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_BACKUP_EVERY", default_value = "24h")]
     every: jiff::SignedDuration,
@@ -71,7 +76,13 @@ pub struct BackupOptions {
 }
 
 impl BackupOptions {
-    fn terms(&self) -> Terms {
+    /// For when a paired standby has taken over. The rest comes from the environment.
+    pub(crate) fn usual(place: &str, key: KeyOptions) -> BackupOptions {
+        let parsed = <BackupOptions as clap::Parser>::parse_from(["backup", "--to", place]);
+        BackupOptions { key, follow: true, ..parsed }
+    }
+
+    pub(crate) fn terms(&self) -> Terms {
         let endpoint =
             ["AWS_ENDPOINT", "AWS_ENDPOINT_URL"].map(|it| std::env::var(it).unwrap_or_default());
         let name = match self.to.starts_with("s3://") {
@@ -85,55 +96,94 @@ impl BackupOptions {
 
 /// How far the log is stored.
 #[derive(Clone, Copy)]
-struct Archived {
+pub(crate) struct Archived {
     segments: u64,
-    through: Timestamp,
+    pub through: Timestamp,
+    /// In which this run read the last segment.
+    pub epoch: Option<Epoch>,
     /// By this run.
     time: Option<jiff::Timestamp>,
 }
 
 /// The work on one series.
-struct Run<'a> {
-    source: &'a Target,
+pub(crate) struct Run<'a> {
+    pub site: &'a Site<'a>,
+    pub source: &'a Target,
     options: &'a BackupOptions,
-    series: Series,
+    pub series: Series,
     tag: u32,
     /// Of its complete bases, but for those that have been found broken.
     manifests: RefCell<Vec<Manifest>>,
     /// The base that a restore of the present would use, unless there is none or it is broken.
     newest: watch::Sender<Option<Manifest>>,
-    archived: watch::Sender<Archived>,
+    pub archived: watch::Sender<Archived>,
     moments: RefCell<Vec<Moment>>,
     /// How far the log must reach for the newest base to be complete, or for a node to stop.
     awaited: watch::Sender<Timestamp>,
     notes: Notes<'a>,
     fingerprints: RefCell<Vec<Fingerprint>>,
     clock: Cell<Option<Clock>>,
-    stop: &'a Cell<bool>,
-    on_restorable: &'a dyn Fn(&str, jiff::Timestamp),
+    pairing: Option<Pairing>,
+    /// The turn that closed the site, once no client can commit anything more.
+    pub fenced: Cell<Option<u64>>,
 }
 
-/// Calls `on_restorable` with the name of the series and a time, whenever a base is complete. With
-/// `--follow`, it goes on until `stop` is set, and then archives one last segment.
+/// With `--follow`, it goes on until `stop` is set, and then archives one last segment.
 pub async fn backup(
     cluster: ClusterOptions,
     options: &BackupOptions,
     stop: &Rc<Cell<bool>>,
-    on_restorable: &dyn Fn(&str, jiff::Timestamp),
+    announce: &dyn Fn(News),
 ) -> Result<(), Error> {
+    let is_paired = options.paired && options.follow;
+    if is_paired {
+        expect_switch()?;
+    }
     let mut archive = Archive::open(&options.to, &options.key, true)?;
     archive.outlasts_outages = options.follow;
     let patience = if options.follow { Patience::until(stop) } else { Patience::default() };
-    let source = &Target::open(cluster, patience).await?;
+    let (target, archive) = (&Target::open(cluster, patience).await?, &archive);
+    if is_paired {
+        Pairing::expect_no_other(target, archive).await?;
+    }
+    let site = Site { target, archive, stop, announce };
+    let is_paired = async || {
+        Ok::<_, Error>(options.follow && Pairing::through(target, archive).await?.is_some())
+    };
+    if !is_paired().await? {
+        // It may become paired as it runs.
+        match ship(&site, options, false).await {
+            Err(Error::IsCopying | Error::Deposed) if is_paired().await? => {}
+            outcome => return outcome,
+        }
+    }
+    site.serve(options, &StandbyOptions::usual(&options.to, options.key.clone())).await
+}
+
+pub(crate) async fn ship(
+    site: &Site<'_>,
+    options: &BackupOptions,
+    is_paired: bool,
+) -> Result<(), Error> {
+    let Site { target: source, archive, stop, .. } = *site;
     let operator = &*source.operator;
-    check_source(source, &archive).await?;
+    check_source(source, archive).await?;
     let terms = options.terms();
-    let mut start = starting::next(source, &archive, &terms, stop).await?;
+    let mut start = starting::next(source, archive, &terms, stop).await?;
     while let Some(Start { series, manifests, segments, mut shipper, note, fingerprints, clock }) =
         start
     {
         let seat = shipper.seat;
+        if options.paired && options.follow && Pairing::of(source).await?.is_none() {
+            Pairing::make(source, archive, &series).await?;
+        }
+        let pairing = Pairing::through(source, archive).await?.filter(|_| options.follow);
+        if is_paired && pairing.is_none() {
+            seat.leave(shipper.archived).await;
+            return Err(Error::PairedElsewhere(archive.place.to_string()));
+        }
         let run = Run {
+            site,
             source,
             options,
             tag: shipper.tag().0,
@@ -144,20 +194,22 @@ pub async fn backup(
             archived: watch::Sender::new(Archived {
                 segments,
                 through: shipper.archived,
+                epoch: None,
                 time: None,
             }),
             moments: RefCell::default(),
             fingerprints: RefCell::new(fingerprints),
             clock: Cell::new(clock),
             awaited: watch::Sender::default(),
-            stop,
-            on_restorable,
+            pairing,
+            fenced: Cell::default(),
         };
         let stored = || run.archived.borrow().through;
         let outcome = tokio::select! {
             () = seat.keep_beating(stored) => unreachable!(),
             outcome = run.archive_log(&mut shipper) => outcome,
             outcome = run.take_bases() => outcome,
+            error = async { run.watch_sites(pairing.expect("it is there")).await }, if pairing.is_some() => Err(error),
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
             () = run.keep_fingerprints() => unreachable!(),
             () = run.report(), if options.follow => unreachable!(),
@@ -178,7 +230,7 @@ pub async fn backup(
             outcome => return outcome,
         }
         start = loop {
-            match starting::next(source, &archive, &terms, stop).await {
+            match starting::next(source, archive, &terms, stop).await {
                 Err(error) if error.may_pass() && !stop.get() => {
                     tracing::error!(%error, "cannot go on with the archive; trying again");
                     sleep(RETRY_PAUSE).await;
@@ -203,6 +255,11 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
             async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
         source.patience.persist(end).await?;
     }
+    if options.paired
+        || matches!(&archive, Some(it) if Pairing::through(&source, it).await?.is_some())
+    {
+        Pairing::end(&source, archive.as_ref()).await?;
+    }
     Ok(!tags.is_empty())
 }
 
@@ -221,7 +278,8 @@ impl Run<'_> {
     async fn ship_segments(&self, shipper: &mut Shipper<'_>) -> Result<(), Error> {
         let (first, mut earlier) = (self.archived.borrow().segments, Vec::new());
         for number in first.. {
-            let (began, is_last) = (Instant::now(), self.stop.get());
+            let (began, is_last) = (Instant::now(), self.site.stop.get());
+            let fenced = self.fenced.get();
             // Until a run has read a segment, the series may be a clone's, and must get no note.
             if is_last && number > first {
                 self.notes.write().await;
@@ -245,12 +303,27 @@ impl Run<'_> {
             self.clock.update(|clock| Some(clock?.showing(shown).showing(segment.until)));
             segment.clock = self.clock.get();
             let (through, has_caught_up) = (segment.through, !segment.is_behind);
-            self.store(number, segment).await?;
+            segment.reign = self.pairing.map(|it| Reign { term: it.term, event: None });
+            let end = Position {
+                series: self.series.name.clone(),
+                next_segment: number + 1,
+                through,
+                time: segment.time,
+                until: segment.until,
+                newest_incarnation: segment.newest_incarnation,
+                listed: Default::default(),
+            };
+            self.store(number, segment, shipper.epoch).await?;
+            if let Some(turn) = fenced.filter(|_| has_caught_up)
+                && self.demote(turn, end).await?
+            {
+                return Err(Error::IsCopying);
+            }
             if is_last && has_caught_up {
                 break;
             }
             // The logs are kept for this segment until the next begins, and a load waits for that.
-            if has_caught_up && log_bytes < BUSY_SEGMENT_BYTES {
+            if has_caught_up && log_bytes < BUSY_SEGMENT_BYTES && self.fenced.get().is_none() {
                 let mut awaited = self.awaited.subscribe();
                 timeout_at(began + SEGMENT_INTERVAL, awaited.wait_for(|&it| it > through))
                     .await
@@ -260,7 +333,12 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn store(&self, number: u64, segment: Segment) -> Result<(), Error> {
+    async fn store(
+        &self,
+        number: u64,
+        segment: Segment,
+        epoch: Option<Epoch>,
+    ) -> Result<(), Error> {
         let (through, time) = (segment.through, Some(segment.time));
         let file = self.series.seal_segment(number, segment).await;
         let mut storing = std::pin::pin!(async {
@@ -277,8 +355,13 @@ impl Run<'_> {
                 storing.await?
             }
         }
-        self.archived.send_replace(Archived { segments: number + 1, through, time });
+        self.archived.send_replace(Archived { segments: number + 1, through, epoch, time });
         Ok(())
+    }
+
+    /// Has the next segment cut at once, unless the log reaches that far.
+    pub fn await_segment(&self, through: Timestamp) {
+        self.awaited.send_modify(|it| *it = through.max(*it));
     }
 
     /// Runs for ever. A node that is stopping waits for its commits to be stored, so the next segment is then cut at once.
@@ -287,7 +370,7 @@ impl Run<'_> {
         loop {
             let Archived { through, .. } = *archived.borrow_and_update();
             if self.inform_nodes(true).await && self.newest.borrow().is_some() {
-                self.awaited.send_modify(|it| *it = Timestamp(through.0 + 1).max(*it));
+                self.await_segment(Timestamp(through.0 + 1));
             }
             timeout(NEWS_INTERVAL, archived.changed()).await.ok();
         }
@@ -350,7 +433,7 @@ impl Run<'_> {
                     audit.patiently(async || audit.check_manifest().await).await?;
                     self.note_restorable(time).await;
                     if std::mem::take(&mut is_unannounced) {
-                        (self.on_restorable)(&self.series.name, time);
+                        (self.site.announce)(News::Restorable { series: &self.series.name, time });
                     }
                 }
                 archived.changed().await.expect("the sender is here");
@@ -400,7 +483,7 @@ impl Run<'_> {
                 time => time?,
             };
             self.note_restorable(time).await;
-            (self.on_restorable)(&self.series.name, time);
+            (self.site.announce)(News::Restorable { series: &self.series.name, time });
             if !self.options.follow {
                 return Ok(());
             }
@@ -435,7 +518,7 @@ impl Run<'_> {
             rows = rows::copy(self.source, &self.series, base, jobs, &pace) => rows?,
             () = pace.adapt(self.source.operator.options()) => unreachable!(),
         };
-        self.awaited.send_modify(|it| *it = rows.newest_snapshot.max(*it));
+        self.await_segment(rows.newest_snapshot);
         let mut archived = self.archived.subscribe();
         let covers = |it: &Archived| it.segments > base && it.through >= rows.newest_snapshot;
         let end = *archived.wait_for(covers).await.expect("the sender is here");

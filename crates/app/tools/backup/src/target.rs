@@ -7,8 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId};
+use tidepool_base::{
+    Change, ClusterId, Incarnation, Key, KeyRange, Row, RowBatch, Timestamp, TreeId,
+};
 use tidepool_catalog::{
     CATALOG_TREES, Listed, RESTORE_STATE, keys_of_transaction_ids, skip_transaction_ids,
 };
@@ -64,9 +67,7 @@ pub(crate) struct State {
 impl State {
     /// The turn that stores it along with `changes`.
     pub fn into_turn(self, mut changes: Vec<(RowKey, Change)>) -> Turn {
-        let encoded = postcard::to_stdvec(&self).expect("it is plain data");
-        let row = Row::from_iter([tidepool_base::Field::Bytes(&encoded)]);
-        changes.push((RowKey { tree: RESTORE_STATE, key: STATE_KEY.into() }, Change::Put(row)));
+        changes.push(stored_as(STATE_KEY, Some(&self)));
         if let Stage::Following(position) | Stage::Promoted(position) = &self.stage {
             let time = tidepool_base::Field::Integer(position.time.as_microsecond());
             changes.push((standby_time(), Change::Put(Row::from_iter([time]))));
@@ -92,6 +93,15 @@ pub(crate) enum Stage {
         is_reported: bool,
     },
     Restoring(Goal),
+    /// A paired first site is stepping down. Its sessions only read.
+    Closing,
+    /// It takes writes again.
+    Open,
+    /// Another site has taken over with that series' commits, so far if that is known yet.
+    Deposed {
+        series: String,
+        through: Option<Timestamp>,
+    },
 }
 
 /// How far a standby has come.
@@ -145,11 +155,42 @@ impl Target {
         Ok(all)
     }
 
+    pub async fn cluster(&self) -> Result<ClusterId, Error> {
+        self.patience.persist(async || Ok(self.operator.cluster().await?)).await
+    }
+
+    pub async fn snapshot(&self) -> Result<Timestamp, Error> {
+        self.patience.persist(async || Ok(self.operator.snapshot().await?)).await
+    }
+
+    /// What [`stored_as`] has left under that key.
+    pub async fn load<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Error> {
+        let stored = self.read(RESTORE_STATE, KeyRange::only(key.into())).await?;
+        stored.iter().next().map(|(_, row)| decode(row).ok_or(Error::NotEmpty)).transpose()
+    }
+
+    /// In a lane of its own.
+    pub async fn store<T: Serialize>(&self, key: &[u8], value: Option<&T>) -> Result<(), Error> {
+        let lane = Key::from(&[key, b" turns"].concat()[..]);
+        loop {
+            let last = self.read(RESTORE_STATE, KeyRange::only(lane.clone())).await?;
+            let number =
+                last.iter().next().and_then(|it| crate::history::number_in(it.1)).unwrap_or(0)
+                    as u64
+                    + 1;
+            let changes = vec![stored_as(key, value)];
+            if self
+                .take(Turn { lane: lane.clone(), number, changes, overlap: Default::default() })
+                .await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
     /// `None` unless the cluster is or has been the target of a restore or a standby.
     pub async fn state(&self) -> Result<Option<State>, Error> {
-        let stored = self.read(RESTORE_STATE, KeyRange::only(STATE_KEY.into())).await?;
-        let Some((_, row)) = stored.iter().next() else { return Ok(None) };
-        let state = decode(row).ok_or(Error::NotEmpty)?;
+        let Some(state) = self.load::<State>(STATE_KEY).await? else { return Ok(None) };
         self.rely_on(Lane::State.key(), state.turn);
         Ok(Some(state))
     }
@@ -261,7 +302,25 @@ impl Target {
     }
 }
 
-fn decode(row: &[u8]) -> Option<State> {
+/// The write that keeps a value among the cluster's own rows, or deletes it.
+pub(crate) fn stored_as<T: Serialize>(key: &[u8], value: Option<&T>) -> (RowKey, Change) {
+    let encoded = value.map(|it| postcard::to_stdvec(it).expect("it is plain data"));
+    let row = encoded.map(|it| Row::from_iter([tidepool_base::Field::Bytes(&it)]));
+    (RowKey { tree: RESTORE_STATE, key: key.into() }, row.map_or(Change::Delete, Change::Put))
+}
+
+/// Whether a write is of a restore, which writes its pages past the logs, or of a standby.
+pub(crate) fn is_of_copying(row: &RowKey, change: &Change) -> bool {
+    let Change::Put(state) = change else { return false };
+    row.tree == RESTORE_STATE
+        && *row.key == *STATE_KEY
+        && !matches!(
+            decode(state).map(|it: State| it.stage),
+            Some(Stage::Promoted(_) | Stage::Closing | Stage::Open | Stage::Deposed { .. })
+        )
+}
+
+fn decode<T: DeserializeOwned>(row: &[u8]) -> Option<T> {
     match tidepool_base::Fields::of(row).next()? {
         // The last release's position ended before its list of temporary trees.
         tidepool_base::Field::Bytes(encoded) => {

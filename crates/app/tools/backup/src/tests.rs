@@ -70,6 +70,7 @@ async fn write(
             time: end.asked,
             until: end.answered,
             pledge: None,
+            reign: None,
             newest_incarnation: Incarnation(1),
             moments: (after..end.snapshot.0).step_by(20).skip(1).filter_map(moment).collect(),
             writes: Vec::new(),

@@ -108,6 +108,11 @@ impl LiveShard {
         })
     }
 
+    /// Whether some commit goes on whose client has left.
+    pub fn has_orphaned_commits(&self) -> bool {
+        self.transactions.has_ended_ones()
+    }
+
     pub fn is_feed_scribe(&self) -> bool {
         crate::wal::retention::scribe(&self.services.standing.view) == Some(self.services.me)
     }

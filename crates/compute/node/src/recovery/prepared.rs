@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tidepool_base::{Key, KeyRange, Row, Timestamp, TransactionId, TreeId, mark};
 use tidepool_cache::{Action, Outcome, Ticket};
 use tidepool_protocol::prepared::Pledge;
-use tidepool_protocol::{RowKey, standby_mark};
+use tidepool_protocol::{RowKey, closed_mark, standby_mark};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::transactions::two_phase::{pledge_closures, pledge_rows};
@@ -68,7 +68,7 @@ impl Pledging {
                 }
             }
             // It is no standby.
-            Outcome::Row(None) => {
+            Outcome::Row(mark) if mark.as_ref().is_none_or(|it| *it == closed_mark()) => {
                 mark!(prepared_transaction_meets_recovery);
                 for mut pledge in Pledge::all_in(&std::mem::take(&mut self.records)) {
                     pledge_rows(shard, own_id(shard), &pledge, || TICKET);

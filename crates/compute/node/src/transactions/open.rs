@@ -61,6 +61,10 @@ impl Transactions {
         self.open.values().map(Box::as_ref)
     }
 
+    pub fn has_ended_ones(&self) -> bool {
+        self.iter().any(|it| it.is_ended)
+    }
+
     /// Runs `action` on a transaction if it still exists, and forgets it if it is then over.
     pub fn with(&mut self, number: u64, action: impl FnOnce(&mut Transaction)) {
         let Some(transaction) = self.open.get_mut(&number) else { return };

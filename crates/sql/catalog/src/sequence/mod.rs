@@ -120,6 +120,25 @@ fn block_after(sequence: &Sequence, position: SequencePosition, wanted: u64) -> 
     Ok(Values { next, step: sequence.increment, count: wanted.min(further.saturating_add(1)) })
 }
 
+impl Sequence {
+    pub fn counter_key(&self) -> RowKey {
+        row_key(self)
+    }
+
+    /// The change that passes over `wanted` values, or a sixteenth of those that are left if that is less.
+    pub fn skip(&self, counter: Option<Row>, wanted: u64) -> Result<Option<Change>> {
+        let mut counter = Counter::decode(self, counter)?;
+        let (from, end) = (
+            counter.position.last_value,
+            if self.increment > 0 { self.maximum } else { self.minimum },
+        );
+        let count = wanted.min(from.abs_diff(end) / self.increment.unsigned_abs() / 16);
+        let last_value = (i128::from(from) + i128::from(count) * i128::from(self.increment)) as i64;
+        counter.position = SequencePosition { last_value, is_called: true };
+        Ok((count > 0).then(|| counter.change()))
+    }
+}
+
 /// Where the sequence stands. With a CACHE, that is the end of the last block that any node drew.
 pub async fn sequence_position(
     engine: &Rc<dyn Engine>,

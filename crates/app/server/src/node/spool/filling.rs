@@ -46,7 +46,9 @@ async fn add_batch(process: &Process) -> Result<(), Failure> {
     let spool = operator.spool().await?;
     let Some(after) = spool.floor().filter(|_| !spool.has_new_cursor()) else { return Ok(()) };
     let Mark { through, view, .. } = operator.mark().await?;
-    let logs = Logs::read(&operator, &view, after, through).await?;
+    // A backup that keeps up goes on reading the logs, so a batch ends where that stands.
+    let ahead = spool.unbroken().map(|it| it.1.stored).filter(|&stored| stored > after);
+    let logs = Logs::read(&operator, &view, after, ahead.fold(through, Ord::min)).await?;
     let (through, previous) = (logs.through(), spool.last_batch());
     let (records, has_only_ticks) = logs.into_records();
     // Of an idle time only the first and the last ticks matter. The last so far is left in the logs.

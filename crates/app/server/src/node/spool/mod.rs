@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Timestamp};
-use tidepool_catalog::{Errand, FEED_ANNOUNCEMENT, FeedRow};
+use tidepool_catalog::{Errand, FEED_ANNOUNCEMENT, FeedRow, standby_mark};
 use tidepool_node::{FeedInquiry, Pressure};
 use tidepool_txn::{Engine, Premise, RowKey, Write};
 use tokio::time::{Instant, sleep};
@@ -54,7 +54,13 @@ pub(super) async fn amend(
     changes: Vec<(RowKey, Change)>,
 ) -> Outcome<(bool, Spool)> {
     let before = decode(errand.lock(Spool::key()).await?)?;
-    let (mut spool, begins) = (before.clone(), matches!(amendment, Amendment::Begin { .. }));
+    let inherits = matches!(amendment, Amendment::Inherit { .. });
+    // A cursor that began after the promotion would miss commits.
+    if inherits && errand.read(standby_mark(), None).await?.is_none() {
+        return Ok((false, before));
+    }
+    let (mut spool, begins) =
+        (before.clone(), inherits || matches!(amendment, Amendment::Begin { .. }));
     if spool.has_new_cursor() {
         spool.start_new_cursors(errand.snapshot().await?);
     }
@@ -206,7 +212,7 @@ impl Scribe {
     }
 
     fn is_batch_due(&self, spool: &Spool, standstill: Duration) -> bool {
-        let Some(hindmost) = spool.hindmost().filter(|_| !spool.has_new_cursor()) else {
+        let Some(floor) = spool.floor().filter(|_| !spool.has_new_cursor()) else {
             return false;
         };
         if self.pressure.get() != Pressure::None {
@@ -221,7 +227,8 @@ impl Scribe {
                     && is_moving(tag)
                     && 2 * spool.bytes_after(it.stored) > it.terms.budget_bytes
             });
-        let delay = if hindmost < spool.through { BATCH_INTERVAL } else { FIRST_BATCH_DELAY };
+        let would_pass_one = spool.unbroken().any(|it| it.1.stored == floor);
+        let delay = if would_pass_one { FIRST_BATCH_DELAY } else { BATCH_INTERVAL };
         !is_pacing && standstill >= delay
     }
 

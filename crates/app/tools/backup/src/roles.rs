@@ -1,0 +1,151 @@
+//! The loop of `backup --follow` and `standby`. At a paired site, either ships or applies, by the cluster's role.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidepool_base::{Change, Incarnation};
+use tidepool_catalog::standby_mark;
+use tidepool_server::Milestone;
+use tidepool_txn::closed_mark;
+use tokio::time::sleep;
+
+use crate::archive::{Archive, RETRY_PAUSE};
+use crate::pairing::{Claim, Pairing, Report};
+use crate::target::{Position, Stage, State, Target};
+use crate::{BackupOptions, Error, StandbyOptions, standby, stepping_down, take};
+
+pub(crate) const POLL: Duration = Duration::from_millis(50);
+/// How far a paired standby numbers its shards ahead, so that its nodes need not join again when it is promoted.
+const INCARNATION_MARGIN: u32 = 256;
+/// Lets `step-down` see its outcome before the nodes join again.
+const PAUSE_AFTER_HANDOVER: Duration = Duration::from_millis(500);
+
+pub enum News<'a> {
+    /// A base is complete.
+    Restorable { series: &'a str, time: jiff::Timestamp },
+    /// The cluster is a standby, and serves reads as of then.
+    Serving(jiff::Timestamp),
+}
+
+pub(crate) struct Site<'a> {
+    pub target: &'a Target,
+    pub archive: &'a Archive,
+    pub stop: &'a Cell<bool>,
+    pub announce: &'a dyn Fn(News),
+}
+
+impl Site<'_> {
+    /// For a site that is paired through this place.
+    pub async fn serve(
+        &self,
+        backup: &BackupOptions,
+        standby: &StandbyOptions,
+    ) -> Result<(), Error> {
+        while !self.stop.get() {
+            let outcome = match self.target.state().await?.map(|it| it.stage) {
+                Some(Stage::Following(_)) => self.stand_by(standby).await,
+                Some(Stage::Promoting(_)) => Err(Error::Promoted),
+                _ => match take::ship(self, backup, true).await {
+                    Err(Error::Deposed) => self.yield_to_successor().await,
+                    outcome => outcome,
+                },
+            };
+            match outcome {
+                Err(Error::Promoted | Error::IsCopying) => sleep(POLL).await,
+                Err(error) if error.may_pass() => {
+                    tracing::error!(%error, "cannot go on with the archive; trying again");
+                    sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+            Pairing::of(self.target).await?.ok_or(Error::NotPaired)?;
+        }
+        Ok(())
+    }
+
+    async fn stand_by(&self, options: &StandbyOptions) -> Result<(), Error> {
+        if stepping_down::hand_over(self.target, self.archive).await? {
+            sleep(PAUSE_AFTER_HANDOVER).await;
+        }
+        keep_ahead(self.target).await?;
+        tokio::select! {
+            outcome = standby::follow(self, options) => outcome,
+            outcome = self.keep_reporting() => outcome,
+        }
+    }
+
+    /// Runs until the cluster is no longer a standby.
+    async fn keep_reporting(&self) -> Result<(), Error> {
+        let (name, mut last) = (Report::name(self.target).await?, Report::default());
+        loop {
+            let Position { series, through, .. } = keep_ahead(self.target).await?;
+            let report = Report { series, through };
+            if report != last {
+                // Where the place has lost this site's file, or is another, it must not get one.
+                let is_paired = Pairing::through(self.target, self.archive).await;
+                let writing = async {
+                    is_paired?.ok_or(Error::NotPaired)?;
+                    self.archive.replace_sealed(&name, &report).await
+                };
+                if let Err(error) = writing.await {
+                    tracing::warn!(%error, "cannot tell the first site how far this one has come");
+                }
+                last = report;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Closes a first site whose term another has ended, and notes from where its commits are its own.
+    async fn yield_to_successor(&self) -> Result<(), Error> {
+        let Site { target, archive, .. } = *self;
+        while !self.stop.get() {
+            let state = target.state().await?;
+            let pairing = Pairing::of(target).await?.ok_or(Error::NotPaired)?;
+            let Some(Claim { series, through, .. }) = Claim::of(archive, pairing.term + 1).await?
+            else {
+                return Err(Error::Promoted);
+            };
+            let turn = state.as_ref().map_or(0, |it| it.turn) + 1;
+            match state.map(|it| it.stage) {
+                Some(Stage::Following(_) | Stage::Promoting(_)) => return Err(Error::IsCopying),
+                Some(Stage::Deposed { through: known, .. }) if known == through => {
+                    stepping_down::end_writers(target).await?;
+                    target.operator.forget(Milestone::Restorable).await;
+                    if known.is_some() {
+                        break;
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
+                _ => {
+                    let closed = vec![(standby_mark(), Change::Put(closed_mark()))];
+                    target
+                        .advance(&State { turn, stage: Stage::Deposed { series, through } }, closed)
+                        .await?;
+                }
+            }
+        }
+        Err(Error::Deposed)
+    }
+}
+
+/// Returns a standby's position, once its shards are numbered above all of the first site's. At a site that
+/// has stepped down, that also ends the locks of prepared transactions, and what was drawn from sequences.
+pub(crate) async fn keep_ahead(target: &Target) -> Result<Position, Error> {
+    let Some(State { stage: Stage::Following(position), .. }) = target.state().await? else {
+        return Err(Error::Promoted);
+    };
+    pass_incarnations(target, position.newest_incarnation).await?;
+    Ok(position)
+}
+
+pub(crate) async fn pass_incarnations(target: &Target, newest: Incarnation) -> Result<(), Error> {
+    let passing = async || {
+        let members = target.operator.view().await?.members;
+        if members.iter().map(|it| it.incarnation).min() <= Some(newest) {
+            target.operator.skip_incarnations(Incarnation(newest.0 + INCARNATION_MARGIN)).await?;
+        }
+        Ok(())
+    };
+    target.patience.persist(passing).await
+}

@@ -1,0 +1,338 @@
+//! Promoting a paired site, which then goes on in the same series. Each step can be repeated.
+//!
+//! 1. It creates the next term's [`Claim`], which needs consent unless the series ends in a handover.
+//! 2. It adds an [`Event::Takeover`] to the series, and applies all up to that.
+//! 3. It moves its timestamps and its shards' numbers above the series', and gets a cursor.
+//! 4. One commit opens it.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidepool_base::{Change, Epoch, KeyRange, Timestamp};
+use tidepool_catalog::{OBJECTS, Object, Sequence, object_in, standby_mark};
+use tidepool_server::{Amendment, Milestone, Terms, pairing_row};
+use tidepool_txn::RowKey;
+use tokio::time::sleep;
+
+use crate::archive::{Archive, Segment, Series};
+use crate::pairing::{Claim, Event, Pairing, Reign};
+use crate::plan::Consent;
+use crate::roles::{POLL, keep_ahead, pass_incarnations};
+use crate::standby::{Follower, Promoted, expect_chosen, opening_changes};
+use crate::stepping_down::{HANDOVER_KEY, hand_over};
+use crate::target::{Position, Stage, State, Target, stored_as};
+use crate::{BackupOptions, Error, history, survey};
+
+/// So that a lost site which still runs does not soon get ahead.
+const EPOCH_MARGIN: u32 = 64;
+/// More than a sequence gives in a second.
+const VALUES_PER_SECOND: u64 = 2_000_000;
+/// Two sites' clocks may differ.
+const SECONDS_OF_SLACK: u64 = 10;
+const READS_AT_ONCE: usize = 32;
+
+type Changes = Vec<(RowKey, Change)>;
+
+/// `None` if the cluster is to be promoted as an unpaired one.
+pub(crate) async fn promote(
+    target: &Target,
+    archive: Option<&Archive>,
+    consent: &Consent,
+) -> Result<Option<Promoted>, Error> {
+    loop {
+        let state = target.state().await?;
+        let Some(pairing) = Pairing::of(target).await? else { return Ok(None) };
+        if let Some(archive) = archive {
+            Pairing::expect_no_other(target, archive).await?;
+        }
+        let turn = state.as_ref().map_or(0, |it| it.turn) + 1;
+        let (opened, now) = ((standby_mark(), Change::Delete), jiff::Timestamp::now());
+        let unpaired = stored_as::<Pairing>(&pairing_row().key, None);
+        let (stage, changes) = match (state.map(|it| it.stage), archive) {
+            (Some(Stage::Following(_)), Some(archive)) => {
+                if reach_own_takeover(target, archive, consent).await? {
+                    continue;
+                }
+                Pairing::end(target, Some(archive)).await?;
+                return Ok(None);
+            }
+            (Some(Stage::Promoting(position)), Some(archive)) => {
+                match prepare_to_open(target, archive, pairing, &position).await? {
+                    Some(changes) => (Stage::Promoted(position), changes),
+                    None => (Stage::Following(position), Vec::new()),
+                }
+            }
+            (Some(Stage::Following(_) | Stage::Promoting(_)), None) if !consent.accepts_loss => {
+                return Err(Error::NoHandover);
+            }
+            (Some(Stage::Following(position)), None) => (Stage::Promoting(position), Vec::new()),
+            (Some(Stage::Promoting(position)), None) => {
+                pass_incarnations(target, position.newest_incarnation).await?;
+                let changes = [
+                    opening_changes(target, &position).await?,
+                    skip_sequences(target, &position).await?,
+                ];
+                (Stage::Promoted(position), [&changes.concat(), &[unpaired][..]].concat())
+            }
+            (Some(Stage::Deposed { .. }), None) if consent.accepts_loss => {
+                (Stage::Open, vec![opened, unpaired])
+            }
+            (Some(Stage::Deposed { .. }), _) => return Err(Error::Deposed),
+            (stage, _) => {
+                let is_cleared = target
+                    .patience
+                    .persist(async || Ok(target.operator.is_cleared().await?))
+                    .await?;
+                match archive {
+                    _ if is_cleared && stage.is_none() => return Err(Error::NoStandby),
+                    Some(archive) => pairing.expect_no_successor(archive).await?,
+                    None if !is_cleared && !consent.accepts_loss => return Err(Error::Uncleared),
+                    None => {}
+                }
+                match stage {
+                    Some(Stage::Closing) => (Stage::Open, vec![opened]),
+                    Some(Stage::Promoted(Position { time, until, .. })) => {
+                        return open(target, time, until).await;
+                    }
+                    _ => return open(target, now, now).await,
+                }
+            }
+        };
+        let ends_pairing = changes.iter().any(|it| it.0 == pairing_row() && it.1 == Change::Delete);
+        let [time, until] =
+            if let Stage::Promoted(it) = &stage { [it.time, it.until] } else { [now; 2] };
+        if target.advance(&State { turn, stage }, changes).await? && ends_pairing {
+            return open(target, time, until).await;
+        }
+    }
+}
+
+async fn open(
+    target: &Target,
+    time: jiff::Timestamp,
+    until: jiff::Timestamp,
+) -> Result<Option<Promoted>, Error> {
+    let clearing = async || {
+        target.operator.clear(target.operator.snapshot().await?.epoch()).await?;
+        Ok(target.operator.is_cleared().await?)
+    };
+    while !target.patience.persist(clearing).await? {
+        sleep(POLL).await;
+    }
+    target.end_stale_sessions().await?;
+    target.operator.forget(Milestone::Standby).await;
+    Ok(Some(Promoted { time, until }))
+}
+
+/// The first two steps. Returns false if the first site is no longer paired.
+async fn reach_own_takeover(
+    target: &Target,
+    archive: &Archive,
+    consent: &Consent,
+) -> Result<bool, Error> {
+    hand_over(target, archive).await?;
+    let position = match keep_ahead(target).await {
+        Err(Error::Promoted) => return Ok(true),
+        position => position?,
+    };
+    let (site, series) = (target.cluster().await?, archive.series(position.series.clone()));
+    let end = end_of(&series, position.next_segment - 1).await.map(|it| it.1.reign);
+    let mut term = Claim::last_term(archive).await?;
+    let last = Claim::of(archive, term)
+        .await
+        .or_else(|it| if it.is_of_one_file() { Ok(None) } else { Err(it) })?;
+    let has_reigned = Pairing::of(target).await?.is_some_and(|it| it.term == term);
+    let mut claim = match last.filter(|it| it.site == site && !has_reigned) {
+        Some(own) => own,
+        None => {
+            let is_forced = match end {
+                Ok(None) => return Ok(false),
+                Ok(Some(reign)) => reign != Reign { term, event: Some(Event::Handover) },
+                Err(error) if error.is_of_one_file() => true,
+                Err(error) => return Err(error),
+            };
+            let mut series = series.name;
+            if is_forced {
+                consent.accepts_loss.then_some(()).ok_or(Error::NoHandover)?;
+                expect_chosen(archive, &position, consent).await?;
+                let mut follower = Follower::load(target, archive).await?;
+                follower.catch_up(true).await?;
+                series = follower.at.position.series;
+            }
+            let claim = Claim { site, series, is_forced, through: None };
+            term += 1;
+            if !archive.create_sealed(&Claim::name(term), &claim).await? {
+                return match Claim::of(archive, term).await? {
+                    Some(other) if other.site != site => Err(Error::Outclaimed),
+                    _ => Ok(true),
+                };
+            }
+            claim
+        }
+    };
+    let mut follower = match Follower::load(target, archive).await {
+        Err(Error::Promoted) => return Ok(true),
+        follower => follower?,
+    };
+    let series = archive.series(follower.at.position.series.clone());
+    let (number, through) =
+        add_takeover(target, archive, &series, term, follower.at.position.next_segment - 1).await?;
+    (claim.series, claim.through) = (series.name.clone(), Some(through));
+    archive.replace_sealed(&Claim::name(term), &claim).await?;
+    while follower.at.position.next_segment <= number {
+        match follower.step().await {
+            Ok(false) => {
+                return Err(series.damaged(
+                    crate::archive::File::Log(follower.at.position.next_segment),
+                    "is missing",
+                ));
+            }
+            Err(Error::Promoted) => return Ok(true),
+            outcome => _ = outcome?,
+        }
+    }
+    let stage = Stage::Promoting(follower.at.position);
+    target.advance(&State { turn: follower.at.turn + 1, stage }, Vec::new()).await?;
+    Ok(true)
+}
+
+/// Without listing the series, which may take long.
+async fn end_of(series: &Series, mut number: u64) -> Result<(u64, Segment), Error> {
+    let mut end = series.segment_without_writes(number).await?;
+    loop {
+        match series.segment_without_writes(number + 1).await {
+            Err(Error::Missing(_)) => return Ok((number, end)),
+            next => (number, end) = (number + 1, next?),
+        }
+    }
+}
+
+/// Returns its number and its timestamp.
+async fn add_takeover(
+    target: &Target,
+    archive: &Archive,
+    series: &Series,
+    term: u64,
+    mut number: u64,
+) -> Result<(u64, Timestamp), Error> {
+    let fingerprints = target.operator.fingerprints().await;
+    loop {
+        let end;
+        (number, end) = end_of(series, number).await?;
+        if Claim::of(archive, term + 1).await?.is_some() {
+            return Err(Error::Outclaimed);
+        } else if end.reign == Some(Reign { term, event: Some(Event::Takeover) }) {
+            return Ok((number, end.through));
+        }
+        let follows_handover =
+            end.reign == Some(Reign { term: term - 1, event: Some(Event::Handover) });
+        let mut takeover = Segment {
+            fingerprints: fingerprints.clone(),
+            ..end.followed_by(Event::Takeover, term)
+        };
+        if follows_handover {
+            takeover.time = jiff::Timestamp::now().max(takeover.until);
+            takeover.until = takeover.time;
+        }
+        match series.write(&series.seal_segment(number + 1, takeover).await).await {
+            Ok(()) | Err(Error::Rival(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// The third step, and the changes of the fourth. `None` unless the standby stands at the takeover of the last claim, its own.
+async fn prepare_to_open(
+    target: &Target,
+    archive: &Archive,
+    pairing: Pairing,
+    position: &Position,
+) -> Result<Option<Changes>, Error> {
+    let series = archive.series(position.series.clone());
+    let end = series.segment_without_writes(position.next_segment - 1).await?;
+    let (Some(Reign { term, event: Some(Event::Takeover) }), Some(pledge)) =
+        (end.reign, end.pledge)
+    else {
+        return Ok(None);
+    };
+    let site = target.cluster().await?;
+    let Some(claim) = Claim::of(archive, term).await?.filter(|it| it.site == site) else {
+        return Ok(None);
+    };
+    if Claim::of(archive, term + 1).await?.is_some() {
+        return Ok(None);
+    }
+    pass_incarnations(target, position.newest_incarnation).await?;
+    let mut spent = position.through.epoch();
+    if claim.is_forced {
+        let reaches = survey::all(archive).await?.into_iter().map(|it| it.reach().1.epoch());
+        spent = Epoch(reaches.fold(spent, Ord::max).0 + EPOCH_MARGIN);
+    }
+    while target.snapshot().await?.epoch() <= spent {
+        target.patience.persist(async || Ok(target.operator.skip_epochs(spent).await?)).await?;
+        sleep(POLL / 10).await;
+    }
+    let terms = BackupOptions::usual(&archive.place, Default::default()).terms();
+    let Some(start) = inherit_cursor(target, pledge.tag(), pledge.token, terms).await? else {
+        return Ok(None);
+    };
+
+    let mut changes = opening_changes(target, position).await?;
+    if claim.is_forced {
+        changes.extend(skip_sequences(target, position).await?);
+    }
+    // The site now stands for all that the place has.
+    changes.extend(archive.all_series().await?.iter().map(|it| history::note_of(it, start)));
+    changes.push(stored_as(&pairing_row().key, Some(&Pairing { term, ..pairing })));
+    changes.push(stored_as::<bool>(HANDOVER_KEY, None));
+    Ok(Some(changes))
+}
+
+/// Returns where it starts. `None` if another run has opened the site.
+async fn inherit_cursor(
+    target: &Target,
+    tag: u32,
+    token: u64,
+    terms: Terms,
+) -> Result<Option<Timestamp>, Error> {
+    let amend = async |amendment: Amendment| {
+        target
+            .patience
+            .persist(async || Ok(target.operator.amend_spool(amendment.clone()).await?))
+            .await
+    };
+    loop {
+        let (is_accepted, spool) =
+            amend(Amendment::Inherit { tag, terms: terms.clone(), token }).await?;
+        match spool.cursors.get(&tag).filter(|_| is_accepted) {
+            None => return Ok(None),
+            // It is left from a promotion that lost its term.
+            Some(cursor) if !cursor.has_pledged(token) || cursor.gap.is_some() => {
+                amend(Amendment::End { tag, beats: Some(cursor.beats) }).await?;
+            }
+            Some(cursor) if cursor.stored > Timestamp::ZERO => return Ok(Some(cursor.stored)),
+            Some(_) => {}
+        }
+    }
+}
+
+/// Passes over the values that the lost site may have given since the standby's position.
+async fn skip_sequences(target: &Target, position: &Position) -> Result<Changes, Error> {
+    let seconds = position.time.duration_until(jiff::Timestamp::now()).as_secs().max(0) as u64;
+    let wanted = (seconds + SECONDS_OF_SLACK).saturating_mul(VALUES_PER_SECOND);
+    let mut sequences = Vec::new();
+    for (_, row) in target.read(OBJECTS, KeyRange::default()).await?.iter() {
+        if let Some(Object::Sequence(sequence)) = object_in(row).map_err(Error::of_catalog)? {
+            sequences.push(sequence);
+        }
+    }
+    let skip = async |sequence: Arc<Sequence>| {
+        let row = sequence.counter_key();
+        let stored = target.read(row.tree, KeyRange::only(row.key.clone())).await?;
+        let change = sequence.skip(stored.iter().next().map(|it| it.1.into()), wanted);
+        Ok::<_, Error>(change.map_err(Error::of_catalog)?.map(|change| (row, change)))
+    };
+    let changes: Vec<_> =
+        stream::iter(sequences).map(skip).buffered(READS_AT_ONCE).try_collect().await?;
+    Ok(changes.into_iter().flatten().collect())
+}
