@@ -65,17 +65,21 @@ impl Row {
         self.0.clear();
     }
 
+    #[inline]
     pub fn push(&mut self, field: Field<'_>) {
         let zigzag = |number: i128| (number << 1 ^ number >> 127) as u128;
         match field {
             Field::Null => self.0.push(0),
             Field::Integer(number) => {
                 self.0.push(1);
-                u128::put_varint(zigzag(number.into()), &mut self.0);
+                u64::put_varint((number << 1 ^ number >> 63) as u64, &mut self.0);
             }
             Field::Decimal { digits, scale } => {
                 self.0.extend_from_slice(&[2, scale]);
-                u128::put_varint(zigzag(digits), &mut self.0);
+                match u64::try_from(zigzag(digits)) {
+                    Ok(narrow) => narrow.put_varint(&mut self.0),
+                    Err(_) => zigzag(digits).put_varint(&mut self.0),
+                }
             }
             Field::Bytes(bytes) => {
                 self.0.push(3);
@@ -322,7 +326,7 @@ impl fmt::Debug for RowBatch {
 
 #[inline]
 fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
-    u128::put_varint(bytes.len() as u128, output);
+    u64::put_varint(bytes.len() as u64, output);
     output.extend_from_slice(bytes);
 }
 

@@ -48,14 +48,16 @@ impl Table {
     /// `values` has one for every column, null for those that were dropped.
     pub fn encode_row(&self, values: &[Value]) -> Result<Row> {
         debug_assert_eq!(values.len(), self.columns.len());
-        let mut row = Row::with_capacity(values.len() * 8 + 16);
+        let mut row = Row::with_capacity(values.iter().map(Value::field_bytes).sum());
         values.iter().for_each(|value| value.write_field(&mut row));
         if row.len() > Row::MAX_BYTES {
             let (size, limit) = (row.len(), Row::MAX_BYTES);
             bail!(PROGRAM_LIMIT_EXCEEDED, "row is too big: size {size}, maximum size {limit}");
         }
-        for ((value, field), column) in values.iter().zip(Fields::of(&row)).zip(&self.columns) {
-            value.check_readable(field, &column.data_type)?;
+        if values.iter().any(Value::may_be_parsed) {
+            for ((value, field), column) in values.iter().zip(Fields::of(&row)).zip(&self.columns) {
+                value.check_readable(field, &column.data_type)?;
+            }
         }
         Ok(row)
     }

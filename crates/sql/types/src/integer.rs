@@ -38,6 +38,15 @@ pub(crate) fn parse(text: &str, of: &Type) -> Result<i64> {
     })
 }
 
+/// Up to 18 digits, perhaps after a minus. They mean the same in every encoding.
+#[inline]
+pub(crate) fn read_plain(bytes: &[u8]) -> Option<i64> {
+    let (sign, digits) = bytes.strip_prefix(b"-").map_or((1, bytes), |rest| (-1, rest));
+    let mut digits = (1..=18).contains(&digits.len()).then_some(digits)?.iter();
+    let add = |sum: i64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + i64::from(byte - b'0'));
+    Some(sign * digits.try_fold(0, add)?)
+}
+
 /// Whether there is a minus, and the rest.
 pub(crate) fn split_sign(text: &str) -> (bool, &str) {
     (text.starts_with('-'), text.strip_prefix(['+', '-']).unwrap_or(text))

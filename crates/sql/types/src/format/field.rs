@@ -11,7 +11,30 @@ use crate::{
 
 impl Value {
     /// Appends one field. Integers, and numerics that fit, are fields that escrow can add to.
+    #[inline]
     pub fn write_field(&self, row: &mut Row) {
+        match self {
+            Value::Int(number) | Value::TimestampTz(number) => row.push(Field::Integer(*number)),
+            Value::Numeric(number) if let Some((digits, scale)) = number.small() => {
+                row.push(Field::Decimal { digits: digits.into(), scale })
+            }
+            _ => self.write_other_field(row),
+        }
+    }
+
+    /// What its field is likely to take, or a little more.
+    #[inline]
+    pub fn field_bytes(&self) -> usize {
+        match self {
+            Value::Text(text) => text.len() + 3,
+            Value::Bpchar(text) => text.len() + 3,
+            Value::Uuid(bytes) => bytes.len() + 2,
+            Value::Timestamp(_) | Value::TimestampTz(_) => 9,
+            _ => 7,
+        }
+    }
+
+    fn write_other_field(&self, row: &mut Row) {
         match self {
             Value::Null => row.push(Field::Null),
             Value::Int(number)
@@ -64,6 +87,7 @@ impl Value {
             (Field::Integer(number), Type::Int8 | Type::Int4 | Type::Int2) => {
                 self.set(Value::Int(number))
             }
+            (Field::Integer(micros), Type::TimestampTz(_)) => self.set(Value::TimestampTz(micros)),
             (Field::Integer(days), Type::Date) if let Ok(days) = days.try_into() => {
                 self.set(Value::Date(days))
             }
@@ -98,12 +122,18 @@ impl Value {
         value.ok_or_else(|| sql_error!(DATA_CORRUPTED, "a stored value is not of type {of}"))
     }
 
+    /// Whether its field may be text, which a parser reads.
+    #[inline]
+    pub fn may_be_parsed(&self) -> bool {
+        use Value::{Array, Boxed, Jsonb, Numeric, Record};
+        matches!(self, Array(_) | Boxed(_) | Jsonb(_) | Record(_))
+            || matches!(self, Numeric(number) if number.small().is_none())
+    }
+
     /// Fails unless `field`, which this value has written, can be read again. Those of the larger
     /// kinds are read by parsers, whose limits a computed value may have passed.
     pub fn check_readable(&self, field: Field<'_>, of: &Type) -> Result<()> {
-        use Value::{Array, Boxed, Jsonb, Numeric, Record};
-        let is_parsed = matches!(self, Array(_) | Boxed(_) | Jsonb(_) | Numeric(_) | Record(_));
-        if is_parsed && matches!(field, Field::Bytes(_)) && Value::from_field(field, of).is_err() {
+        if self.may_be_parsed() && matches!(field, Field::Bytes(_)) && Value::from_field(field, of).is_err() {
             crate::check_interrupt()?;
             bail!(PROGRAM_LIMIT_EXCEEDED, "this value of type {of} is too large to be stored");
         }

@@ -17,6 +17,19 @@ impl Value {
         cast::fit(Value::parse_unfitted(text, of, context)?, of, CastContext::Assignment)
     }
 
+    /// [`Self::parse`], for text in the client's encoding.
+    #[inline]
+    pub fn parse_sent(bytes: &[u8], of: &Type, context: &Context) -> Result<Value> {
+        match (of, integer::read_plain(bytes)) {
+            (Type::Int8, Some(number)) => Ok(Value::Int(number)),
+            (Type::Int4, Some(number)) if i32::try_from(number).is_ok() => Ok(Value::Int(number)),
+            (Type::Numeric(typmod), Some(number)) => {
+                Numeric::from(number).fitted(*typmod).map(Value::Numeric)
+            }
+            _ => Value::parse(&context.client_encoding.decode(bytes)?, of, context),
+        }
+    }
+
     pub(crate) fn parse_unfitted(text: &str, of: &Type, context: &Context) -> Result<Value> {
         Ok(match of {
             Type::Xid => Value::Int((crate::boxed::transaction::parse_id(text) as u32).into()),

@@ -28,6 +28,15 @@ const MAX_WHOLE_DIGITS: i32 = 131_072;
 /// Inexact results keep at least this many significant digits, and at most this many decimals.
 const MIN_SIGNIFICANT_DIGITS: i32 = 16;
 const MAX_INEXACT_SCALE: i32 = 1000;
+/// All that an `i64` holds.
+const POWERS_OF_TEN: [i64; 19] = {
+    let (mut all, mut exponent) = ([1; _], 1);
+    while exponent < all.len() {
+        all[exponent] = all[exponent - 1] * 10;
+        exponent += 1;
+    }
+    all
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Numeric(Form);
@@ -287,7 +296,11 @@ impl Numeric {
     }
 
     pub(crate) fn rescaled(&self, scale: i32, rounding: Rounding) -> Result<Numeric> {
-        if self.scale().is_none_or(|current| current == scale) {
+        if let Some((digits, own)) = self.small()
+            && let Some(exact) = Numeric::exactly_at(digits, own, scale)
+        {
+            return Ok(exact);
+        } else if self.scale().is_none_or(|current| current == scale) {
             return Ok(self.clone());
         }
         if let Some(rescaled) = Narrow::of(self).and_then(|it| it.rescaled(scale, rounding)) {
@@ -297,6 +310,18 @@ impl Numeric {
         let rescale =
             |decimal: Cow<Decimal>| Numeric::from_decimal(decimal.rescaled(scale, rounding));
         self.decimal().map_or(Ok(self.clone()), rescale)
+    }
+
+    /// A small number at another scale, if it stays small and loses nothing.
+    #[inline]
+    fn exactly_at(digits: i64, own: u8, scale: i32) -> Option<Numeric> {
+        let scale = u8::try_from(scale).ok().filter(|&it| it <= 18)?;
+        let factor = POWERS_OF_TEN[usize::from(own.abs_diff(scale))];
+        let digits = match scale >= own {
+            true => digits.checked_mul(factor)?,
+            false => (digits % factor == 0).then(|| digits / factor)?,
+        };
+        Some(Numeric(Form::Small { digits, scale }))
     }
 
     /// Without zeros at the end of its decimals.
@@ -323,8 +348,8 @@ impl Numeric {
         let whole_digits = precision - scale;
         let fits = match &rounded.0 {
             Form::Small { digits, .. } => {
-                let allowed = 10_u64.checked_pow((precision - scale.min(0)) as u32);
-                allowed.is_none_or(|allowed| digits.unsigned_abs() < allowed)
+                let allowed = POWERS_OF_TEN.get((precision - scale.min(0)) as usize);
+                allowed.is_none_or(|&allowed| digits.unsigned_abs() < allowed as u64)
             }
             Form::Big(big) => !big.has_more_whole_digits_than(whole_digits),
             special => matches!(special, Form::NaN),
