@@ -113,6 +113,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [One benchmark runner](one-benchmark-runner.md), and [the figures of the first release](figures-of-the-first-release.md)
 - [What the protocol and the session cost](protocol-cost.md)
 - [The path of a statement, and BOLT](the-statement-path.md)
+- [Flat programs, in one envelope](flat-programs.md)
 - [What other banks' transfers paid for](other-banks.md), and [cliffs in common spellings](cliffs-in-common-spellings.md)
 - [Links between processes](links.md)
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)

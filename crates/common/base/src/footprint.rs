@@ -8,6 +8,7 @@
 
 use std::cell::Cell;
 
+use crate::Shortcut;
 use crate::prefetch::{LINE_BYTES, prefetch};
 
 const HALF_A_TRAIL: usize = 128;
@@ -24,6 +25,7 @@ thread_local! {
         Trail {
             blocks: [const { Cell::new(Block::NONE) }; _],
             added: Cell::new(0),
+            is_kept: Cell::new(false),
             places: [const { Cell::new(0) }; _],
         }
     };
@@ -37,6 +39,8 @@ struct Block(u64);
 struct Trail {
     blocks: [Cell<Block>; 2 * HALF_A_TRAIL],
     added: Cell<usize>,
+    /// Whether a task is running that will want it.
+    is_kept: Cell<bool>,
     /// Where the last block with each hash was put.
     places: [Cell<u8>; 1 << u8::BITS],
 }
@@ -111,6 +115,10 @@ impl Footprint {
     /// Runs a step of the task.
     #[inline]
     pub fn retrace<T>(&mut self, step: impl FnOnce() -> T) -> T {
+        if !Shortcut::Footprints.is_on() {
+            self.count = 0;
+            return step();
+        }
         self.begin_step();
         let result = step();
         self.end_step();
@@ -121,6 +129,7 @@ impl Footprint {
         prefetch(&self.blocks);
         TRAIL.with(|trail| {
             trail.added.set(0);
+            trail.is_kept.set(true);
             for &block in &self.blocks[..self.count] {
                 block.prefetch();
                 trail.add(block);
@@ -131,6 +140,7 @@ impl Footprint {
     fn end_step(&mut self) {
         self.count = 0;
         TRAIL.with(|trail| {
+            trail.is_kept.set(false);
             for block in trail.blocks.iter().take(trail.added.get()).map(Cell::get) {
                 let Some(place) = self.blocks.get_mut(self.count) else { break };
                 *place = block;
@@ -144,14 +154,24 @@ impl Footprint {
         TRAIL.with(|trail| trail.added.set(0));
     }
 
+    /// If not, [`keep_warm`] does nothing.
+    #[inline]
+    pub fn is_kept() -> bool {
+        TRAIL.with(|trail| trail.is_kept.get())
+    }
+
     #[inline]
     pub fn note_allocation(address: usize, bytes: usize) {
-        TRAIL.with(|trail| trail.add(Block::new(address, bytes)));
+        if Footprint::is_kept() {
+            TRAIL.with(|trail| trail.add(Block::new(address, bytes)));
+        }
     }
 
     #[inline]
     pub fn note_release(address: usize) {
-        TRAIL.with(|trail| trail.remove(address));
+        if Footprint::is_kept() {
+            TRAIL.with(|trail| trail.remove(address));
+        }
     }
 }
 
@@ -170,7 +190,7 @@ pub fn keep_room_warm<T>(start: *const T, capacity: usize) {
 
 #[inline]
 fn keep(address: usize, bytes: usize) {
-    if bytes > 0 && !TRAIL.with(|trail| trail.has(address)) {
+    if Footprint::is_kept() && bytes > 0 && !TRAIL.with(|trail| trail.has(address)) {
         Footprint::note_allocation(address, bytes);
     }
 }

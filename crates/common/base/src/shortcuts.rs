@@ -42,6 +42,11 @@ shortcuts! {
     LoneReads = lone_reads, ON, Live;
     /// A query reads at a guess, and takes a snapshot only if that was wrong.
     Guesses = guesses, ON, Live;
+    /// A statement on one row by its key, or an INSERT of a few, runs without operators.
+    /// It is off until someone other than its author has tried to break it. See `journal/flat-programs.md`.
+    FlatPrograms = flat_programs, OFF, Live;
+    /// A thread with many busy connections asks for all of one's memory at once, as that goes on.
+    Footprints = footprints, ON, Live;
     /// An increment reserves its amount, and does not lock its row. One that is declared deferred always does so.
     Escrow = escrow, ON, Live;
     /// An upsert can be an increment, and so can an update with COALESCE, CASE, RETURNING or a subquery on a row that it holds.

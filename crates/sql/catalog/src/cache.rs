@@ -153,6 +153,16 @@ impl CatalogCache {
         self.catalog.borrow().clone()
     }
 
+    /// At [`Self::last_seen`], with no count of references to change.
+    #[inline]
+    pub(crate) fn look<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+        look(&self.catalog.borrow())
+    }
+
+    pub(crate) fn is_current(&self) -> bool {
+        self.version.get() >= Some(self.engine.schema_version())
+    }
+
     /// Has the next statement read the catalog again.
     pub(crate) fn expire(&self) {
         self.version.set(None);

@@ -177,6 +177,26 @@ impl CatalogSession {
         self.overlay(self.cache.last_seen())
     }
 
+    /// That of [`Self::last_seen`].
+    #[inline]
+    pub fn last_stamp(&self) -> u64 {
+        match self.has_overlay() {
+            true => self.last_seen().stamp(),
+            false => self.cache.look(Catalog::stamp),
+        }
+    }
+
+    /// That of [`Self::current`], unless the catalog must be read again.
+    #[inline]
+    pub fn current_stamp(&self) -> Option<u64> {
+        self.cache.is_current().then(|| self.last_stamp())
+    }
+
+    #[inline]
+    fn has_overlay(&self) -> bool {
+        !self.temporary.borrow().objects.is_empty() || self.draft.borrow().needs_overlay()
+    }
+
     /// Enters the table locks of a plan, and returns the catalog that now holds for them. If its stamp
     /// is not the plan's, bind again and enter again.
     pub async fn enter(
@@ -189,9 +209,12 @@ impl CatalogSession {
             return Err(self.being_scanned(*scanned));
         }
         let mut version = None;
-        for &table_lock in
-            table_locks.iter().filter(|it| !crate::table_locks::is_implied(**it, transaction))
-        {
+        for (position, &table_lock) in table_locks.iter().enumerate() {
+            // Only the last one's version counts.
+            let is_needless = position + 1 < table_locks.len() && transaction.has_entered(table_lock);
+            if is_needless || crate::table_locks::is_implied(table_lock, transaction) {
+                continue;
+            }
             version = transaction.try_enter(table_lock)?;
             if version.is_none() {
                 transaction.fix_lent_snapshot().await?;
@@ -216,9 +239,9 @@ impl CatalogSession {
 
     /// The definitions that a statement which starts now may go by.
     pub fn reliance(&self) -> Reliance {
-        match self.temporary.borrow().objects.is_empty() && !self.draft.borrow().needs_overlay() {
-            true => self.cache.last_seen().reliance(),
-            false => Reliance::Database(self.cache.database.0),
+        match self.has_overlay() {
+            false => self.cache.look(Catalog::reliance),
+            true => Reliance::Database(self.cache.database.0),
         }
     }
 
@@ -240,7 +263,12 @@ impl CatalogSession {
         self.temporary.borrow().check(transaction)
     }
 
+    #[inline]
     fn overlay(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
+        if self.has_overlay() { self.with_own_objects(committed) } else { committed }
+    }
+
+    fn with_own_objects(&self, committed: Arc<Catalog>) -> Arc<Catalog> {
         let committed = self.with_temporary(committed);
         let draft = &mut *self.draft.borrow_mut();
         if !draft.needs_overlay() {

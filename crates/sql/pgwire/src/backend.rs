@@ -155,9 +155,7 @@ impl Output {
 
     /// Leaves in `rest` what the socket has not taken.
     async fn write(&self, rest: &mut &[u8], stops: fn(EngineError) -> bool) -> Result<()> {
-        if let Some(stream) = self.socket.tcp() {
-            crate::congestion::note_write(&stream, rest.len());
-        }
+        crate::congestion::note_write(&self.socket, rest.len());
         let writing = poll_fn(|context| match self.socket.poll_write_all(context, rest) {
             Poll::Ready(written) => Poll::Ready(written.map_err(lost)),
             Poll::Pending => match Interrupt::watch_current(context.waker()) {
@@ -226,7 +224,10 @@ impl Output {
     /// A zero byte inside would end the string early, and let the rest pose as other fields.
     fn put_string(&self, body: &mut Vec<u8>, text: &str) {
         let encoded = self.encoding.get().encode_or_escape(text);
-        encoded.split(|&byte| byte == 0).for_each(|part| body.extend_from_slice(part));
+        match encoded.iter().all(|&byte| byte != 0) {
+            true => body.extend_from_slice(&encoded),
+            false => body.extend(encoded.iter().filter(|&&byte| byte != 0)),
+        }
         body.push(0);
     }
 
@@ -382,12 +383,14 @@ impl Client for Output {
             for (position, column) in columns.iter().enumerate() {
                 let (table, number) = column.origin.map_or((0, 0), |(id, at)| (id.0, at + 1));
                 self.put_string(body, &column.name);
-                body.extend_from_slice(&table.to_be_bytes());
-                body.extend_from_slice(&number.to_be_bytes());
-                body.extend_from_slice(&column.data_type.oid().to_be_bytes());
-                body.extend_from_slice(&column.data_type.length().to_be_bytes());
-                body.extend_from_slice(&column.data_type.typmod().0.to_be_bytes());
-                put_count(body, formats.is_binary(position).into());
+                let (of, mut fields) = (&column.data_type, [0; 18]);
+                fields[..4].copy_from_slice(&table.to_be_bytes());
+                fields[4..6].copy_from_slice(&number.to_be_bytes());
+                fields[6..10].copy_from_slice(&of.oid().to_be_bytes());
+                fields[10..12].copy_from_slice(&of.length().to_be_bytes());
+                fields[12..16].copy_from_slice(&of.typmod().0.to_be_bytes());
+                fields[17] = formats.is_binary(position).into();
+                body.extend_from_slice(&fields);
             }
         });
     }

@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidepool_net::tcp;
-use tokio::net::TcpStream;
+
+use crate::socket::Socket;
 
 /// A smaller write is not worth a look, and less than this on its way makes no queue.
 const BULK_BYTES: usize = 16 << 10;
@@ -16,9 +17,10 @@ pub fn congested_bytes() -> u64 {
     CONGESTED_BYTES.load(Relaxed)
 }
 
-pub(crate) fn note_write(stream: &TcpStream, bytes: usize) {
+#[inline]
+pub(crate) fn note_write(socket: &Socket, bytes: usize) {
     if bytes >= BULK_BYTES
-        && let Some(state) = tcp::info(stream)
+        && let Some(state) = socket.tcp().and_then(|stream| tcp::info(&stream))
         && state.tcpi_unacked as usize * state.tcpi_snd_mss as usize >= BULK_BYTES
         && state.tcpi_rtt >= LEAST_QUEUE_MICROS
     {

@@ -180,7 +180,9 @@ impl<'a> Connection<'a> {
                 Box::pin(self.catch_up()).await?;
             }
         }
-        self.offer_rerun_point(to_replay.clone());
+        if kind != b'S' || self.session.awaits_sync() {
+            self.offer_rerun_point(to_replay.clone());
+        }
         self.is_ready = false;
         self.output.start_statement();
         if matches!(kind, b'Q' | b'P' | b'B' | b'D') {
@@ -210,7 +212,8 @@ impl<'a> Connection<'a> {
                 self.owes_output = true;
                 Ok(())
             }
-            Ok(Next::Sync) => await_apart!(self.session.sync()),
+            Ok(Next::Sync) if self.session.awaits_sync() => await_apart!(self.session.sync()),
+            Ok(Next::Sync) => Ok(()),
             Ok(Next::Terminate) => {
                 return if self.release_output().await? { Err(None) } else { Ok(()) };
             }
@@ -343,13 +346,9 @@ impl<'a> Connection<'a> {
         let limit = limit.into_iter().chain(self.session.time_left()).min();
         let mut expiry = pin!(limit.map(tokio::time::sleep));
         let mut linger: Option<(Duration, Pin<Box<Sleep>>)> = None;
-        if is_idle {
-            Footprint::start_afresh();
+        if Footprint::is_kept() {
+            self.keep_warm(is_idle);
         }
-        keep_warm(&*self);
-        self.session.keep_warm();
-        self.input.keep_warm();
-        self.output.keep_warm();
         let is_dismissed = poll_fn(|context| {
             let is_terminated =
                 self.session.interrupt().watch(context.waker()) == Err(EngineError::Terminated);
@@ -391,6 +390,16 @@ impl<'a> Connection<'a> {
         }
         self.session.note_arrival();
         Ok(())
+    }
+
+    fn keep_warm(&self, is_idle: bool) {
+        if is_idle {
+            Footprint::start_afresh();
+        }
+        keep_warm(self);
+        self.session.keep_warm();
+        self.input.keep_warm();
+        self.output.keep_warm();
     }
 
     async fn run_script(&mut self, script: Script) -> Result<()> {
@@ -532,12 +541,12 @@ async fn handle(
                 Box::pin(session.begin_portal(portal)).await?;
             }
             output.signal(Signal::BindComplete);
-            let Sequel::Run { is_described } = sequel else { return Ok(Next::Nothing) };
+            let Sequel::Run { is_described, max_rows } = sequel else { return Ok(Next::Nothing) };
             if is_described {
                 describe_portal(session, output, portal)?;
             }
             output.start_statement();
-            (portal, None)
+            (portal, max_rows)
         }
         Message::Execute { portal, max_rows } => (portal, max_rows),
         other => return Box::pin(handle_rarer(session, output, other)).await,
@@ -608,10 +617,7 @@ fn read_arguments(
             Some(bytes) if arguments.formats.is_binary(position) => {
                 Value::from_binary(bytes, of, session.context())
             }
-            Some(bytes) => {
-                let text = session.context().client_encoding.decode(bytes);
-                text.and_then(|text| Value::parse(&text, of, session.context()))
-            }
+            Some(bytes) => Value::parse_sent(bytes, of, session.context()),
         };
         let place = || match portal {
             "" => format!("unnamed portal parameter ${}", position + 1),

@@ -64,6 +64,7 @@ impl<'input> Arguments<'input> {
 
 /// The type and whole length of the first message, if its header is there. An error here means
 /// that the stream can't be followed any further.
+#[inline]
 pub fn header(input: &[u8]) -> Result<Option<(u8, usize)>> {
     let Some(&[kind, a, b, c, d]) = input.first_chunk() else { return Ok(None) };
     let limit = match kind {
@@ -85,24 +86,27 @@ pub enum Sequel {
     Unknown,
     /// It is executed, with at most Describes before that.
     Execute,
-    /// It is the unnamed one, and is run to its end at once. Drivers send nearly all statements so.
+    /// It is the unnamed one, and is run at once. Drivers send nearly all statements so.
     Run {
         is_described: bool,
+        max_rows: Option<u64>,
     },
 }
 
 impl Sequel {
     const DESCRIBE: &[u8] = b"D\0\0\0\x06P\0";
-    const EXECUTE: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
+    /// Up to its count of rows.
+    const EXECUTE: &[u8] = b"E\0\0\0\x09\0";
 
     /// For input whose first `length` bytes are a Bind.
     pub fn of(input: &[u8], length: usize) -> Sequel {
         let (bind, rest) = input.split_at(length);
         let described = rest.strip_prefix(Self::DESCRIBE);
         if bind.get(HEADER_BYTES) == Some(&0)
-            && described.unwrap_or(rest).starts_with(Self::EXECUTE)
+            && let Some(execute) = described.unwrap_or(rest).strip_prefix(Self::EXECUTE)
+            && let Some(&count) = execute.first_chunk()
         {
-            return Sequel::Run { is_described: described.is_some() };
+            return Sequel::Run { is_described: described.is_some(), max_rows: max_rows(count) };
         }
         if is_bind_and_execute(input) { Sequel::Execute } else { Sequel::Unknown }
     }
@@ -110,11 +114,16 @@ impl Sequel {
     /// Of the messages that are handled along with the Bind.
     pub fn length(self) -> usize {
         match self {
-            Sequel::Run { is_described: true } => Self::DESCRIBE.len() + Self::EXECUTE.len(),
-            Sequel::Run { is_described: false } => Self::EXECUTE.len(),
+            Sequel::Run { is_described, .. } => {
+                usize::from(is_described) * Self::DESCRIBE.len() + Self::EXECUTE.len() + size_of::<i32>()
+            }
             Sequel::Unknown | Sequel::Execute => 0,
         }
     }
+}
+
+fn max_rows(count: [u8; 4]) -> Option<u64> {
+    u64::try_from(i32::from_be_bytes(count)).ok().filter(|&rows| rows > 0)
 }
 
 fn is_bind_and_execute(mut input: &[u8]) -> bool {
@@ -207,10 +216,7 @@ pub fn decode(message: &[u8]) -> Result<Message<'_>> {
             Message::Bind { portal, statement, arguments, results: body.formats()? }
         }
         b'D' => Message::Describe(body.target("DESCRIBE")?, body.string()?),
-        b'E' => {
-            let (portal, limit) = (body.string()?, i32::from_be_bytes(body.array()?));
-            Message::Execute { portal, max_rows: (limit > 0).then_some(limit as u64) }
-        }
+        b'E' => Message::Execute { portal: body.string()?, max_rows: max_rows(body.array()?) },
         b'C' => Message::Close(body.target("CLOSE")?, body.string()?),
         b'H' => Message::Flush,
         b'S' => Message::Sync,
@@ -247,12 +253,22 @@ impl<'input> Reader<'input> {
         Ok(string.to_bytes())
     }
 
+    #[inline]
     pub fn string(&mut self) -> Result<&'input str> {
+        if let [0, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok("");
+        }
+        self.longer_string()
+    }
+
+    fn longer_string(&mut self) -> Result<&'input str> {
         let bytes = self.terminated()?;
         str::from_utf8(bytes).map_err(|error| not_utf8(bytes[error.valid_up_to()]))
     }
 
     /// A length, or -1 for null, and that many bytes.
+    #[inline]
     pub fn value(&mut self) -> Result<Option<&'input [u8]>> {
         match i32::from_be_bytes(self.array()?) {
             -1 => Ok(None),
@@ -271,6 +287,7 @@ impl<'input> Reader<'input> {
         Ok(u16::from_be_bytes(self.array()?).into())
     }
 
+    #[inline]
     fn formats(&mut self) -> Result<Formats> {
         let count = self.count()?;
         let mut is_binary = || match i16::from_be_bytes(self.array()?) {

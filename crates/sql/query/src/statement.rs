@@ -3,16 +3,18 @@
 use std::sync::{Arc, OnceLock};
 
 use pg_query::NodeEnum;
+use tidepool_base::{Shortcut as Switch, await_apart};
 use tidepool_catalog::{Function, ObjectId, View};
 use tidepool_txn::{Source, TableLock, Transaction};
 use tidepool_types::{Context, Result, Text, Type, Value, Volatility};
 
 use crate::bind::{Binder, Needs};
 use crate::evaluate::Inputs;
-use crate::execute::{ExplainOptions, guess_habit, run_at_once};
+use crate::execute::{ExplainOptions, Verdict, guess_habit, run_at_once};
 use crate::expr::{Deferred, Expr, Operation};
 use crate::node::{Kind, Program};
 use crate::parse::{with_deep_stack, with_room};
+use crate::plan::flat::{Flat, Work};
 use crate::plan::{self, Assumptions, Evidence, Refinement, Shortcut};
 use crate::{Environment, Expression, Host, Variables};
 
@@ -53,6 +55,7 @@ pub struct Plan {
     calls: Vec<Call>,
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
+    flat: Option<Flat>,
     pub(crate) explain: Option<ExplainOptions>,
     pub(crate) refinement: Option<Refinement>,
     pub(crate) guess_habit: Option<Arc<tidepool_txn::GuessHabit>>,
@@ -114,7 +117,7 @@ impl Plan {
             options.hides_rows = plan.hides_rows();
             (plan.command, plan.columns) = (Command::Explain, Some(vec![options.column()]));
             plan.needs.writes &= options.analyze;
-            plan.explain = Some(options);
+            (plan.explain, plan.flat) = (Some(options), None);
         } else {
             plan.calls = only_calls(&plan.program).unwrap_or_default();
         }
@@ -163,6 +166,7 @@ impl Plan {
             needs,
             calls: Vec::new(),
             shortcut: Shortcut::find(&program),
+            flat: with_room(|| Flat::find(&program)),
             refinement: bound.and_then(|bound| Refinement::of(bound, &program)),
             guess_habit: guess_habit(&program),
             sources: sources_of(&program),
@@ -190,6 +194,7 @@ impl Plan {
                 shared_table_locks: self.shared_table_locks.clone(),
                 calls: Vec::new(),
                 shortcut: Shortcut::find(&program),
+                flat: None,
                 refinement: None,
                 guess_habit: guess_habit(&program),
                 sources: Vec::new(),
@@ -353,14 +358,37 @@ impl Plan {
         // Only a function could run DDL in the middle of a shortcut.
         let _in_use = (self.program.calls_functions)
             .then(|| host.catalog_session().start_using(&self.shared_table_locks));
+        let flat = self.flat();
         if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
+            && (shortcut.is_increment() || flat.is_none())
             && shortcut
                 .run(host, parameters, first.as_deref_mut().unwrap_or(&mut Vec::new()))
                 .await?
         {
             return Ok(1);
         }
-        run_at_once(self, host, parameters, most_rows, first).await
+        let verdict = match flat {
+            Some(flat) if most_rows > 0 => flat.run(host, parameters, first.as_deref_mut()).await?,
+            _ => Verdict::Declined,
+        };
+        match verdict {
+            Verdict::Done(rows) => Ok(rows),
+            _ => {
+                let has_tried = matches!(verdict, Verdict::NeedsSnapshot);
+                await_apart!(run_at_once(self, host, parameters, most_rows, first, has_tried))
+            }
+        }
+    }
+
+    #[inline]
+    fn flat(&self) -> Option<&Flat> {
+        self.flat.as_ref().filter(|_| Switch::FlatPrograms.is_on())
+    }
+
+    /// Whether it is known to have no second row, so that [`Self::run_for_first_row`] is the quickest way to all.
+    #[inline]
+    pub fn has_one_row_at_most(&self) -> bool {
+        self.flat().is_some_and(|flat| !matches!(&flat.work, Work::Insert(it) if it.given.len() > 1))
     }
 
     /// Runs the statement, and appends its first row to `first`. Returns the number of rows. A query

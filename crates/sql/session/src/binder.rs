@@ -114,13 +114,19 @@ impl Binder {
     }
 
     /// What a statement would be bound against now, with all DDL that has been acknowledged.
+    #[inline]
     pub async fn basis(&self) -> Result<Basis> {
-        Ok(Basis { catalog: self.catalog.current().await?.stamp(), scope: self.scope.id })
+        let catalog = match self.catalog.current_stamp() {
+            Some(stamp) => stamp,
+            None => Box::pin(self.catalog.current()).await?.stamp(),
+        };
+        Ok(Basis { catalog, scope: self.scope.id })
     }
 
     /// The same, but for DDL that this thread has not yet heard of.
+    #[inline]
     pub fn last_basis(&self) -> Basis {
-        Basis { catalog: self.catalog.last_seen().stamp(), scope: self.scope.id }
+        Basis { catalog: self.catalog.last_stamp(), scope: self.scope.id }
     }
 
     /// Enters a plan's table locks, and says whether the plan is good. If so it stays good.

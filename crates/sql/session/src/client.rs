@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_txn::Verified;
 use tidepool_types::{Context, Encoding, Result, SqlError, Value};
@@ -85,7 +86,7 @@ pub enum Formats {
     #[default]
     Text,
     Binary,
-    Each(Box<[bool]>),
+    Each(SmallVec<[bool; 16]>),
 }
 
 impl Formats {

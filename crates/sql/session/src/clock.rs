@@ -1,7 +1,6 @@
 //! The time of day.
 
-use std::time::SystemTime;
-
+use rustix::time::{ClockId, clock_gettime};
 use tidepool_types::timestamp_from_unix_micros;
 
 /// As a `timestamptz`.
@@ -10,8 +9,8 @@ pub fn now() -> i64 {
     if let Some(now) = simulated::now() {
         return now;
     }
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    timestamp_from_unix_micros(since_1970.as_micros() as i64)
+    let time = clock_gettime(ClockId::Realtime);
+    timestamp_from_unix_micros(time.tv_sec * 1_000_000 + time.tv_nsec / 1000)
 }
 
 /// Rows hold `now()`, so the real time would decide how well a page compresses, and with it a simulated run's course.

@@ -18,13 +18,18 @@ use crate::{Outcome, Session, Severity};
 impl Session {
     /// Commits the implicit transaction, if there is one: at Sync, or the end of a simple query.
     pub async fn sync(&mut self) -> Result<()> {
-        if self.block.phase != Phase::Implicit {
+        if !self.awaits_sync() {
             return Ok(());
         }
         let began = crate::clock::now();
         let outcome = self.alarm.clone().watch(pin!(self.commit())).await;
         self.samples.extend(began, 0);
         outcome
+    }
+
+    /// Whether [`Self::sync`] would commit.
+    pub fn awaits_sync(&self) -> bool {
+        self.block.phase == Phase::Implicit
     }
 
     pub(crate) fn open_block(&mut self) {

@@ -31,6 +31,18 @@ impl Session {
                     (Some(_), []) if matches!(sink, Sink::Discard) => {
                         tidepool_base::await_apart!(plan.run(self, arguments))?
                     }
+                    (Some(columns), []) if plan.has_one_row_at_most() => {
+                        self.start_rows(sink, columns);
+                        let mut row = std::mem::take(&mut self.spare_row);
+                        let running = plan.run_for_first_row(self, arguments, u64::MAX, &mut row);
+                        let rows = tidepool_base::await_apart!(running)?;
+                        if rows > 0 {
+                            self.emit(sink, columns, &row).await?;
+                        }
+                        row.clear();
+                        self.spare_row = row;
+                        rows
+                    }
                     (Some(columns), []) => {
                         let mut execution = Execution::new(plan.clone(), arguments.iter().cloned());
                         self.stream(&mut execution, columns, sink).await?

@@ -26,8 +26,7 @@ pub enum Following<'a> {
 
 impl Parsed {
     pub fn is_commit(&self) -> bool {
-        matches!(&self.node,
-            Some(NodeEnum::TransactionStmt(it)) if it.kind() == TransactionStmtKind::TransStmtCommit)
+        self.control == Some(TransactionStmtKind::TransStmtCommit)
     }
 }
 

@@ -123,7 +123,7 @@ impl Session {
         if self.thread.node.gauge.shortage().is_some() {
             self.context.patterns.clear();
             self.calls.constants.trim_to(LEAST_SHARE_BYTES);
-            self.spare_arguments = Vec::new();
+            (self.spare_arguments, self.spare_row) = Default::default();
         }
     }
 

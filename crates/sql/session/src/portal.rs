@@ -5,8 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::Host;
-use tidepool_query::Reading;
+use tidepool_query::{Host, Plan, Reading};
 use tidepool_query::ast::FetchDirection;
 use tidepool_types::{Context, Oid, Result, Type, Value, bail};
 
@@ -19,7 +18,7 @@ use crate::{Columns, Formats, Outcome, Prepared, Session, Tag};
 
 impl Session {
     pub async fn parse(&mut self, name: &str, text: &str, oids: &[Oid]) -> Result<()> {
-        self.refuse_test(text)?;
+        self.refuse_test(|| text)?;
         self.statements.unnamed.take_if(|_| name.is_empty());
         let statement = self.binder.statement(text, self.interrupt()).await?;
         if statement.parsed.node.is_some() {
@@ -68,7 +67,7 @@ impl Session {
     /// A prepared statement, bound again if the catalog has changed.
     pub async fn prepared(&mut self, name: &str) -> Result<Rc<Prepared>> {
         let prepared = self.statements.get(name)?.clone();
-        self.refuse_test(prepared.parsed.text())?;
+        self.refuse_test(|| prepared.parsed.text())?;
         self.accept(&prepared.parsed)?;
         if !prepared.parsed.needs_binding() || prepared.basis == self.binder.basis().await? {
             return Ok(prepared);
@@ -249,7 +248,9 @@ impl Session {
         match &mut portal.state {
             State::Bound(prepared, arguments) => {
                 self.begin_audit(prepared, prepared.parsed.text(), arguments).await?;
-                if max_rows.is_none() || self.columns_of(prepared).is_none() {
+                // Only a named portal can be a cursor, and so must keep its place.
+                let fits = name.is_empty() && prepared.plan().is_some_and(Plan::has_one_row_at_most);
+                if max_rows.is_none() || fits || self.columns_of(prepared).is_none() {
                     let outcome = tidepool_base::await_apart!(self.perform(
                         prepared,
                         arguments,
@@ -266,7 +267,8 @@ impl Session {
                         _ => None,
                     };
                     portal.state = State::Finished(prepared.clone(), tag);
-                    return Ok(outcome);
+                    let is_full = has_rows && Some(outcome.rows()) == max_rows;
+                    return Ok(if is_full { Outcome::Suspended } else { outcome });
                 }
                 let cursor = Box::pin(self.open(prepared, arguments, Caller::Client)).await?;
                 portal.state = State::Open(Box::new(cursor));

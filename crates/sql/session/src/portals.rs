@@ -108,6 +108,7 @@ pub(crate) struct Portals {
 pub(crate) struct Lasting;
 
 impl Portals {
+    #[inline]
     pub fn add(
         &mut self,
         name: &str,
@@ -127,6 +128,7 @@ impl Portals {
         Ok(())
     }
 
+    #[inline]
     pub fn put(&mut self, name: &str, portal: Portal) {
         match name {
             "" => self.unnamed = Some(portal),
@@ -135,9 +137,12 @@ impl Portals {
     }
 
     /// A portal leaves the session while it runs. If it fails, only its name may come back.
+    #[inline]
     pub fn take(&mut self, name: &str) -> Result<Option<Portal>, Lasting> {
+        if name.is_empty() {
+            return Ok(self.unnamed.take());
+        }
         match self.named.get(name) {
-            _ if name.is_empty() => Ok(self.unnamed.take()),
             Some(portal) if portal.number == 0 => Err(Lasting),
             _ => Ok(self.named.remove(name)),
         }
@@ -183,7 +188,9 @@ impl Portals {
 
     /// Those that are left when a transaction commits.
     pub fn outlive_transaction(&mut self) {
-        self.named.values_mut().for_each(|portal| portal.number = 0);
+        if !self.named.is_empty() {
+            self.named.values_mut().for_each(|portal| portal.number = 0);
+        }
     }
 
     /// Closes the portals that were made after the first `count`.
@@ -201,7 +208,7 @@ impl Portals {
         match &prepared.parsed.node {
             Some(NodeEnum::VariableShowStmt(show)) => Some(crate::settings::columns_of(&show.name)),
             Some(NodeEnum::ExecuteStmt(execute)) => {
-                statements.named().get(execute.name.as_bytes())?.columns.clone()
+                statements.named().get(execute.name.as_str())?.columns.clone()
             }
             Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
                 match &self.named.get(&fetch.portalname)?.state {
@@ -261,15 +268,16 @@ impl Restore for Portals {
     type Mark = Mark;
 
     fn can_mark(&self, _is_midway: bool) -> bool {
-        !self.unnamed.iter().chain(self.named.values()).any(Portal::is_live)
+        !self.unnamed.as_ref().is_some_and(Portal::is_live)
+            && (self.named.is_empty() || !self.named.values().any(Portal::is_live))
     }
 
+    #[inline]
     fn mark(&mut self) -> Mark {
         let Portals { unnamed, named, count } = self;
-        let own = named.iter().filter(|(_, portal)| portal.number > 0);
-        let named = own.filter_map(|(name, it)| Some((name.clone(), it.copy_if_finished()?)));
         let unnamed = unnamed.as_ref().and_then(Portal::copy_if_finished);
-        Mark { unnamed, named: named.collect(), count: *count }
+        let named = if named.is_empty() { Vec::new() } else { copies_of_own(named) };
+        Mark { unnamed, named, count: *count }
     }
 
     async fn restore(&mut self, Mark { unnamed, named, count }: &Mark) {
@@ -278,6 +286,12 @@ impl Restore for Portals {
         let copy = |(name, it): &(String, Portal)| Some((name.clone(), it.copy_if_finished()?));
         self.named.extend(named.iter().filter_map(copy));
     }
+}
+
+#[cold]
+fn copies_of_own(named: &BTreeMap<String, Portal>) -> Vec<(String, Portal)> {
+    let own = named.iter().filter(|(_, portal)| portal.number > 0);
+    own.filter_map(|(name, it)| Some((name.clone(), it.copy_if_finished()?))).collect()
 }
 
 pub(crate) fn no_portal(kind: &str, name: &str) -> SqlError {

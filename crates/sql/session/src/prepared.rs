@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidepool_base::KeyMap;
+use rustc_hash::FxHashMap;
 use tidepool_txn::Verified;
 use tidepool_types::{Result, bail, sql_error};
 
@@ -13,33 +13,33 @@ use crate::statement::Prepared;
 pub(crate) struct PreparedStatements {
     pub unnamed: Option<Rc<Prepared>>,
     /// No rollback brings one back or takes one away, so only what is final may.
-    named: KeyMap<Rc<Prepared>>,
+    named: FxHashMap<Box<str>, Rc<Prepared>>,
 }
 
 impl PreparedStatements {
-    pub fn named(&self) -> &KeyMap<Rc<Prepared>> {
+    pub fn named(&self) -> &FxHashMap<Box<str>, Rc<Prepared>> {
         &self.named
     }
 
     pub fn add(&mut self, name: &str, prepared: Rc<Prepared>, _: &Verified) -> Result<()> {
-        if self.named.get(name.as_bytes()).is_some() {
+        if self.named.contains_key(name) {
             bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
         }
-        self.named.get_or_insert_with(&name.as_bytes().into(), || prepared);
+        self.named.insert(name.into(), prepared);
         Ok(())
     }
 
     pub fn remove(&mut self, name: &str, _: &Verified) {
-        self.named.remove(name.as_bytes());
+        self.named.remove(name);
     }
 
     pub fn remove_named(&mut self, _: &Verified) {
-        self.named = KeyMap::default();
+        self.named = FxHashMap::default();
     }
 
     /// For the same statement, bound again.
     pub fn renew(&mut self, name: &str, fresh: Rc<Prepared>) {
-        match self.named.get_mut(name.as_bytes()) {
+        match self.named.get_mut(name) {
             Some(named) => *named = fresh,
             None => self.unnamed = Some(fresh),
         }
@@ -48,7 +48,7 @@ impl PreparedStatements {
     pub fn get(&self, name: &str) -> Result<&Rc<Prepared>> {
         let found = match name {
             "" => self.unnamed.as_ref(),
-            _ => self.named.get(name.as_bytes()),
+            _ => self.named.get(name),
         };
         found.ok_or_else(|| match name {
             "" => {

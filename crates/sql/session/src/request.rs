@@ -45,7 +45,7 @@ pub(crate) struct Request {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
+pub(crate) enum Purpose {
     Work,
     /// COMMIT PREPARED or ROLLBACK PREPARED.
     Decision,
@@ -56,11 +56,11 @@ enum Purpose {
 }
 
 impl Purpose {
-    fn of(statement: &Parsed) -> Purpose {
+    pub fn of(node: Option<&NodeEnum>, text: &str) -> Purpose {
         use NodeEnum::{ClosePortalStmt, DeallocateStmt, DiscardStmt, UnlistenStmt};
         use TransactionStmtKind::{TransStmtCommitPrepared, TransStmtRollbackPrepared};
         use VariableSetKind::{VarReset, VarResetAll, VarSetDefault};
-        match &statement.node {
+        match node {
             Some(NodeEnum::TransactionStmt(it))
                 if matches!(it.kind(), TransStmtCommitPrepared | TransStmtRollbackPrepared) =>
             {
@@ -73,7 +73,7 @@ impl Purpose {
             }
             Some(DiscardStmt(_)) => Purpose::Reset,
             Some(ClosePortalStmt(_) | DeallocateStmt(_) | UnlistenStmt(_)) => Purpose::Tidying,
-            _ if statement.text().trim_ascii().eq_ignore_ascii_case(UNLOCK_ALL) => Purpose::Tidying,
+            _ if text.trim_ascii().eq_ignore_ascii_case(UNLOCK_ALL) => Purpose::Tidying,
             _ => Purpose::Work,
         }
     }
@@ -81,7 +81,7 @@ impl Purpose {
 
 fn is_commit_or_rollback(statement: &Parsed) -> bool {
     use TransactionStmtKind::{TransStmtCommit, TransStmtRollback};
-    matches!(&statement.node, Some(NodeEnum::TransactionStmt(it)) if matches!(it.kind(), TransStmtCommit | TransStmtRollback))
+    matches!(statement.control, Some(TransStmtCommit | TransStmtRollback))
 }
 
 impl Request {
@@ -133,12 +133,12 @@ impl Session {
         let request = &mut self.request;
         if let Some(cause) = request.retirement {
             let is_reset = is_commit_or_rollback(statement);
-            request.purpose = Some(if is_reset { Purpose::Reset } else { Purpose::of(statement) });
+            request.purpose = Some(if is_reset { Purpose::Reset } else { statement.purpose });
             return Err(request.refuse(cause));
         }
         request.ends_block =
             self.block.status() != Status::Idle && is_commit_or_rollback(statement);
-        match (Purpose::of(statement), self.block.status()) {
+        match (statement.purpose, self.block.status()) {
             (Purpose::Decision, Status::Idle) => {
                 request.purpose = Some(Purpose::Decision);
                 request.decides_freely |= !matches!(&statement.node,

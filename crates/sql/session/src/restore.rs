@@ -56,6 +56,7 @@ macro_rules! restorable {
                 $(Restore::can_mark(&self.$part, is_midway))&&*
             }
 
+            #[inline]
             fn mark(&mut self) -> $mark {
                 $mark { $($part: Restore::mark(&mut self.$part),)* }
             }

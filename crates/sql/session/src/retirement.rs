@@ -35,9 +35,9 @@ impl Session {
 
     /// Comes before the text of a client's statement or query string is looked at in any other way.
     #[inline]
-    pub(crate) fn refuse_test(&mut self, text: &str) -> Result<()> {
+    pub(crate) fn refuse_test<'t>(&mut self, text: impl FnOnce() -> &'t str) -> Result<()> {
         match self.request.departure_if_unbegun() {
-            Some(cause) if self.is_replaceable() && is_test(text) => {
+            Some(cause) if self.is_replaceable() && is_test(text()) => {
                 Err(self.request.refuse(cause))
             }
             _ => Ok(()),

@@ -45,7 +45,7 @@ impl Script {
 
 impl Session {
     pub async fn script(&mut self, text: &str) -> Result<Script> {
-        self.refuse_test(text)?;
+        self.refuse_test(|| text)?;
         (self.statements.unnamed, self.portals.unnamed) = (None, None);
         if let Some(script) = self.known_script(text) {
             return Ok(script);

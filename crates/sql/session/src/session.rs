@@ -71,6 +71,8 @@ restorable! {
             calls: Calls,
             /// An empty vector whose allocation the next Bind can use.
             spare_arguments: Vec<Value>,
+            /// The same, for a result's only row.
+            spare_row: Vec<Value>,
             /// When the running statement began. What SQL sees is when its message did.
             statement_began: i64,
             /// For `pg_blocking_pids`: when a statement began, and what it found.
@@ -198,6 +200,7 @@ impl Session {
             statements: PreparedStatements::default(),
             portals: Portals::default(),
             spare_arguments: Vec::new(),
+            spare_row: Vec::new(),
             copy_in: None,
             samples: Samples::new(thread.statistics.clone()),
             trail: Default::default(),
@@ -292,7 +295,6 @@ impl Session {
         keep_warm(&*self.activity);
         self.activity.lock().keep_warm();
         self.catalog.keep_warm();
-        self.statements.named().keep_warm();
         self.samples.keep_warm();
         keep_room_warm(self.spare_arguments.as_ptr(), self.spare_arguments.capacity());
     }

@@ -18,6 +18,7 @@ use tidepool_types::{RecordType, Result, SqlError, Type};
 use tokio::sync::Semaphore;
 
 use crate::client::Columns;
+use crate::request::Purpose;
 use crate::statistics::LastEntry;
 
 pub const STALE_PLAN: &str = "cached plan must not change result type";
@@ -32,6 +33,10 @@ pub(crate) struct Parsed {
     /// What each run asks of the syntax, worked out once.
     needs_binding: bool,
     runs_alone: bool,
+    frees_things: bool,
+    pub purpose: Purpose,
+    /// If it is BEGIN, COMMIT or the like.
+    pub control: Option<TransactionStmtKind>,
     /// How often speculation has failed lately in transactions that began with it.
     pub doubt: Cell<u8>,
     pub drawing_habit: Rc<tidepool_txn::DrawingHabit>,
@@ -47,7 +52,14 @@ impl Parsed {
             }
             _ => node,
         });
+        let control = match &node {
+            Some(NodeEnum::TransactionStmt(it)) => Some(it.kind()),
+            _ => None,
+        };
         Rc::new(Parsed {
+            purpose: Purpose::of(node.as_ref(), &source[span.clone()]),
+            frees_things: node.as_ref().is_some_and(frees_things),
+            control,
             source,
             span,
             needs_binding: (node.as_ref())
@@ -115,15 +127,10 @@ impl Parsed {
         use TransactionStmtKind::{
             TransStmtCommit, TransStmtPrepare, TransStmtRollback, TransStmtRollbackTo,
         };
-        match &self.node {
-            Some(NodeEnum::TransactionStmt(it)) => {
-                matches!(
-                    it.kind(),
-                    TransStmtCommit | TransStmtPrepare | TransStmtRollback | TransStmtRollbackTo
-                )
-            }
-            _ => false,
-        }
+        matches!(
+            self.control,
+            Some(TransStmtCommit | TransStmtPrepare | TransStmtRollback | TransStmtRollbackTo)
+        )
     }
 
     /// Whether it "cannot run inside a transaction block".
@@ -133,15 +140,7 @@ impl Parsed {
 
     /// Whether it must succeed however much its session keeps: it frees things, or it commits.
     pub fn only_releases(&self) -> bool {
-        use NodeEnum::{ClosePortalStmt, DeallocateStmt, DiscardStmt, DropStmt, UnlistenStmt};
-        match &self.node {
-            Some(
-                ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | DropStmt(_)
-                | UnlistenStmt(_),
-            ) => true,
-            Some(NodeEnum::VariableSetStmt(set)) => set.args.is_empty(),
-            _ => self.leaves_failure(),
-        }
+        self.frees_things || self.leaves_failure()
     }
 
     /// Whether its meaning depends on the catalog before it runs.
@@ -154,6 +153,15 @@ impl Parsed {
         use NodeEnum::{DiscardStmt, TransactionStmt, VariableSetStmt};
         self.needs_binding()
             || matches!(self.node, Some(TransactionStmt(_) | VariableSetStmt(_) | DiscardStmt(_)))
+    }
+}
+
+fn frees_things(node: &NodeEnum) -> bool {
+    use NodeEnum::{ClosePortalStmt, DeallocateStmt, DiscardStmt, DropStmt, UnlistenStmt};
+    match node {
+        ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | DropStmt(_) | UnlistenStmt(_) => true,
+        NodeEnum::VariableSetStmt(set) => set.args.is_empty(),
+        _ => false,
     }
 }
 

@@ -54,9 +54,10 @@ impl Session {
             SETTINGS => self.settings.rows(self.shown_modes()),
             PREPARED_STATEMENTS => {
                 let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
-                let rows = self.statements.named().iter().map(|(name, prepared)| {
+                let all = std::collections::BTreeMap::from_iter(self.statements.named());
+                let rows = all.into_iter().map(|(name, prepared)| {
                     let types = prepared.parameters().iter().map(name_of).collect();
-                    let name = &*String::from_utf8_lossy(name);
+                    let name = &**name;
                     vec![
                         name.into(),
                         prepared.parsed.text().into(),

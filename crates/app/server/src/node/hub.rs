@@ -121,13 +121,19 @@ impl Core {
     }
 
     fn take_wakers(&mut self) -> Wakers {
-        let ready = std::iter::from_fn(|| self.shard.poll_ready());
-        let waker_of = |transaction| match transaction {
-            tidepool_txn::POST_BELL => self.post_waker.take(),
-            _ => self.waiters.get_mut(&transaction)?.waker.take(),
-        };
-        let mut wakers = Wakers::from_iter(ready.filter_map(waker_of));
-        wakers.extend(std::iter::from_fn(|| self.shard.poll_confirmed()));
+        let mut wakers = Wakers::new();
+        while let Some(transaction) = self.shard.poll_ready() {
+            let waker = match transaction {
+                tidepool_txn::POST_BELL => self.post_waker.take(),
+                _ => self.waiters.get_mut(&transaction).and_then(|it| it.waker.take()),
+            };
+            if let Some(waker) = waker {
+                wakers.push(waker);
+            }
+        }
+        while let Some(waker) = self.shard.poll_confirmed() {
+            wakers.push(waker);
+        }
         wakers
     }
 }
@@ -209,7 +215,9 @@ impl Hub {
             self.needed.notify_one();
         }
         drop(core);
-        wakers.into_iter().for_each(Waker::wake);
+        if !wakers.is_empty() {
+            wakers.into_iter().for_each(Waker::wake);
+        }
         if wants_round {
             self.bell().request_round();
         }

@@ -9,6 +9,7 @@ mod domain_parameters;
 mod drains;
 mod encodings;
 mod extended;
+mod flat_programs;
 mod fuzz;
 mod inputs;
 mod kept_memory;

@@ -105,7 +105,7 @@ fn queue_batch(client: &mut RawClient, random: &mut SmallRng) -> (usize, String)
     (count, story)
 }
 
-fn answers(client: &mut RawClient, count: usize) -> Vec<String> {
+pub fn answers(client: &mut RawClient, count: usize) -> Vec<String> {
     let show = |message: (u8, Vec<u8>)| match message.0 {
         b'Z' | b'S' => String::from_utf8_lossy(&message.1).into_owned(),
         kind => describe(&message).unwrap_or(char::from(kind).to_string()),

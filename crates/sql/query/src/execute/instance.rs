@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use tidepool_txn::View;
 use tidepool_types::{Result, Value};
 
+use super::flat::Scratch;
 use super::operator::Cursor;
 use super::rows::{recycle, weigh};
 use super::run::Run;
@@ -51,6 +52,8 @@ struct Idle {
     count: usize,
     plan_bytes: usize,
     plans_seen: usize,
+    #[allow(clippy::vec_box, reason = "each run takes one out and puts it back")]
+    scratches: Vec<Box<Scratch>>,
 }
 
 impl Instance {
@@ -108,6 +111,19 @@ impl Instance {
 impl IdleRuns {
     pub fn clear(&self) {
         self.0.take();
+    }
+
+    #[inline]
+    pub(super) fn take_scratch(&self) -> Box<Scratch> {
+        self.0.borrow_mut().scratches.pop().unwrap_or_default()
+    }
+
+    #[inline]
+    pub(super) fn keep_scratch(&self, scratch: Box<Scratch>) {
+        let scratches = &mut self.0.borrow_mut().scratches;
+        if scratches.len() < MAX_IDLE_RUNS {
+            scratches.push(scratch);
+        }
     }
 
     fn take(&self, plan: &Arc<Plan>) -> Option<Instance> {

@@ -6,8 +6,8 @@
 
 use tidepool_base::{Key, Row, Shortcut};
 use tidepool_catalog::{Index, Table};
-use tidepool_txn::{Isolation, LockMode, Locked, RowKey, Transaction, WaitPolicy};
-use tidepool_types::{KeyOrder, Result, Value};
+use tidepool_txn::{Isolation, LockMode, Locked, RowKey, Transaction, View, WaitPolicy};
+use tidepool_types::{Context, KeyOrder, Result, Value};
 
 use super::lock::{LockRows, keep_to_snapshot, load, needed_columns};
 use super::operator::{Cursor, Operator};
@@ -17,23 +17,21 @@ use crate::Host;
 use crate::evaluate::Inputs;
 use crate::node::{Lock, Node, OnlyRow};
 
-fn may_skip_reading(row: &OnlyRow, run: &Run<'_>) -> bool {
-    let is_read_committed = run.view().transaction().isolation() == Isolation::ReadCommitted;
-    Shortcut::BlindLocks.is_on()
-        && !run.shares_view
-        && (is_read_committed || row.index.is_none() && row.is_alone)
+pub(super) fn may_lock_blindly(row: &OnlyRow, view: &View) -> bool {
+    let is_read_committed = view.transaction().isolation() == Isolation::ReadCommitted;
+    Shortcut::BlindLocks.is_on() && (is_read_committed || row.index.is_none() && row.is_alone)
 }
 
 /// Above READ COMMITTED a lock fails if the row has changed, which must not matter to a statement that doesn't
 /// match that row. So this keeps the lock only if it has not, and says whether.
-async fn lock_if_unchanged(at: &RowKey, mode: LockMode, run: &Run<'_>) -> Result<bool> {
-    let transaction = run.view().transaction();
+async fn lock_if_unchanged(at: &RowKey, mode: LockMode, view: &View) -> Result<bool> {
+    let transaction = view.transaction();
     if transaction.has_touched_key(at) || transaction.has_spilled() {
         return Ok(false);
     }
     transaction.fix_snapshot().await?;
     transaction.lock_free(std::slice::from_ref(at), mode).await?;
-    if transaction.lock_held(at).is_some() && run.view().newer_version(at).is_none() {
+    if transaction.lock_held(at).is_some() && view.newer_version(at).is_none() {
         return Ok(true);
     }
     transaction.unlock_all_unused(std::slice::from_ref(at)).await?;
@@ -66,7 +64,7 @@ pub async fn locate(
 }
 
 /// The key that names the row, in the table or in the index.
-fn named_key(table: &Table, row: &OnlyRow, inputs: &Inputs<'_>) -> Result<Option<RowKey>> {
+pub(super) fn named_key(table: &Table, row: &OnlyRow, inputs: &Inputs<'_>) -> Result<Option<RowKey>> {
     if !inputs.all_hold(&row.preconditions)? {
         return Ok(None);
     }
@@ -84,6 +82,115 @@ fn named_key(table: &Table, row: &OnlyRow, inputs: &Inputs<'_>) -> Result<Option
 
 fn row_of(table: &Table, at: &RowKey, entry: &[u8]) -> Result<RowKey> {
     Ok(RowKey { tree: table.tree, key: Index::table_key_of(&at.key, entry)?.into() })
+}
+
+/// The statement that wants a row, if that meets its conditions.
+pub(super) trait Candidate {
+    fn view(&self) -> &View;
+
+    fn arguments(&self) -> (&[Value], &Context);
+
+    fn calls_functions(&self) -> bool;
+
+    /// Also keeps the row's values.
+    async fn matches(&mut self, at: &RowKey, row: Option<&Row>) -> Result<bool>;
+}
+
+/// Whether the row counts, and so stays locked. `None` if that takes a snapshot.
+pub(super) async fn lock_if_matching(
+    lock: &Lock,
+    row: &OnlyRow,
+    at: &RowKey,
+    candidate: &mut impl Candidate,
+) -> Result<Option<bool>> {
+    let (target, view) = (&lock.targets[0], candidate.view());
+    let is_read_committed = view.transaction().isolation() == Isolation::ReadCommitted;
+    let may_wait = target.wait == WaitPolicy::Wait && is_read_committed;
+    let forecast = lock.forecast.as_ref().filter(|_| may_wait && view.transaction().may_forecast());
+    let (parameters, context) = candidate.arguments();
+    let forecast = forecast.and_then(|plan| plan.prepare(parameters, context));
+    if !row.is_alone
+        && view.has_snapshot()
+        && !(forecast.is_some() && view.leave_snapshot_for_crowd(at))
+    {
+        return Ok(None);
+    }
+    // A forecast's guards tell the owner not to wait for a row that doesn't match.
+    let is_sure =
+        lock.recheck.len() == row.key.len() + row.one_time_filters.len() || forecast.is_some();
+    if !is_sure && !is_read_committed && !Box::pin(lock_if_unchanged(at, target.mode, view)).await?
+    {
+        return Ok(None);
+    }
+    let mut locked = match may_wait && is_sure {
+        true => view.lock_incumbent(at, target.mode, forecast).await?,
+        false => view.lock(at, target.mode, WaitPolicy::Skip).await?,
+    };
+    if let Some(locked) = locked.as_mut().filter(|_| target.mode == LockMode::KeyShare) {
+        Box::pin(keep_to_snapshot(locked, at, &target.of.table, view)).await?;
+    }
+    let found = match locked {
+        Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
+        Some(locked) if candidate.matches(at, locked.row.as_ref()).await? => Some(true),
+        // PostgreSQL would not have locked a row that doesn't match.
+        Some(Locked { lock, .. }) => {
+            Box::pin(candidate.view().transaction().end_use(at, lock)).await?;
+            Some(false)
+        }
+        // A function or another part could read other rows, and so give the statement a snapshot.
+        None if may_wait && !is_sure && row.is_alone && !candidate.calls_functions() => {
+            Box::pin(wait_if_matching(at, target.mode, candidate)).await?
+        }
+        None => None,
+    };
+    // An index's entry was not locked, so by now the key may be that of another row.
+    Ok(found.filter(|&is_found| is_found || row.index.is_none() && row.is_alone))
+}
+
+/// For a key that another transaction holds.
+async fn wait_if_matching(
+    at: &RowKey,
+    mode: LockMode,
+    candidate: &mut impl Candidate,
+) -> Result<Option<bool>> {
+    let seen = candidate.view().get_alone(at).await?;
+    if !candidate.matches(at, seen.as_ref()).await? {
+        return Ok(Some(false));
+    }
+    match candidate.view().lock_incumbent(at, mode, None).await? {
+        Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
+        Some(Locked { row, .. }) => candidate.matches(at, row.as_ref()).await.map(Some),
+        None => Ok(None),
+    }
+}
+
+/// It keeps the row in the slots.
+struct InRun<'a, 'p> {
+    operator: &'a LockOne<'p>,
+    run: &'a mut Run<'p>,
+    host: &'a mut dyn Host,
+}
+
+impl Candidate for InRun<'_, '_> {
+    fn view(&self) -> &View {
+        self.run.view()
+    }
+
+    fn arguments(&self) -> (&[Value], &Context) {
+        (&self.run.parameters, self.host.context())
+    }
+
+    fn calls_functions(&self) -> bool {
+        self.run.program.calls_functions
+    }
+
+    async fn matches(&mut self, at: &RowKey, row: Option<&Row>) -> Result<bool> {
+        let LockOne { lock, columns, .. } = self.operator;
+        let (Some(row), of) = (row, &lock.targets[0].of) else { return Ok(false) };
+        load(of, columns.iter().copied(), row, self.run)?;
+        self.run.note_key(of, &at.key);
+        self.run.check(self.host, &lock.recheck).await
+    }
 }
 
 pub struct LockOne<'p> {
@@ -137,6 +244,7 @@ impl<'p> LockOne<'p> {
         }
         if !row.is_alone && (run.parts_tied_to_snapshot > 0 || run.program.needs_snapshot_to_wait)
             || transaction.has_awaited_in(target.of.table.tree)
+            || run.has_tried_blind_lock
         {
             return Ok(None);
         }
@@ -156,45 +264,7 @@ impl<'p> LockOne<'p> {
             Location::Nowhere => return Ok(Some(false)),
             Location::Unknown => return Ok(None),
         };
-        let may_wait =
-            target.wait == WaitPolicy::Wait && transaction.isolation() == Isolation::ReadCommitted;
-        let forecast =
-            self.lock.forecast.as_ref().filter(|_| may_wait && transaction.may_forecast());
-        let forecast = forecast.and_then(|plan| plan.prepare(&run.parameters, host.context()));
-        if !row.is_alone
-            && run.view().has_snapshot()
-            && !(forecast.is_some() && run.view().leave_snapshot_for_crowd(&at))
-        {
-            return Ok(None);
-        }
-        // A forecast's guards tell the owner not to wait for a row that doesn't match.
-        let is_sure = self.lock.recheck.len() == row.key.len() + row.one_time_filters.len()
-            || forecast.is_some();
-        if !is_sure
-            && transaction.isolation() != Isolation::ReadCommitted
-            && !Box::pin(lock_if_unchanged(&at, target.mode, run)).await?
-        {
-            return Ok(None);
-        }
-        let mut locked = match may_wait && is_sure {
-            true => run.view().lock_incumbent(&at, target.mode, forecast).await?,
-            false => run.view().lock(&at, target.mode, WaitPolicy::Skip).await?,
-        };
-        if let Some(locked) = locked.as_mut().filter(|_| target.mode == LockMode::KeyShare) {
-            Box::pin(keep_to_snapshot(locked, &at, &target.of.table, run.view())).await?;
-        }
-        let found = match locked {
-            Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
-            Some(locked) if self.matches(&at, locked.row.as_ref(), run, host).await? => Some(true),
-            // PostgreSQL would not have locked a row that doesn't match.
-            Some(Locked { lock, .. }) => {
-                Box::pin(host.transaction().end_use(&at, lock)).await.map(|()| Some(false))?
-            }
-            None if may_wait && !is_sure => Box::pin(self.wait_if_matching(&at, run, host)).await?,
-            None => None,
-        };
-        // An index's entry was not locked, so by now the key may be that of another row.
-        Ok(found.filter(|&is_found| is_found || row.index.is_none() && row.is_alone))
+        lock_if_matching(self.lock, row, &at, &mut InRun { operator: self, run, host }).await
     }
 
     /// Comes before the ordinary way. That may follow a wait, during which another row has taken the unique key.
@@ -209,48 +279,12 @@ impl<'p> LockOne<'p> {
         }
         Ok(())
     }
-
-    /// Also leaves the row in the slots.
-    async fn matches(
-        &self,
-        at: &RowKey,
-        row: Option<&Row>,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<bool> {
-        let (Some(row), of) = (row, &self.lock.targets[0].of) else { return Ok(false) };
-        load(of, self.columns.iter().copied(), row, run)?;
-        run.note_key(of, &at.key);
-        run.check(host, &self.lock.recheck).await
-    }
-
-    /// For a key that another transaction holds.
-    async fn wait_if_matching(
-        &self,
-        at: &RowKey,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<Option<bool>> {
-        // A function or another part could read other rows, and so give the statement a snapshot.
-        if run.program.calls_functions || !self.row.is_alone {
-            return Ok(None);
-        }
-        let seen = run.view().get_alone(at).await?;
-        if !self.matches(at, seen.as_ref(), run, host).await? {
-            return Ok(Some(false));
-        }
-        match run.view().lock_incumbent(at, self.lock.targets[0].mode, None).await? {
-            Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
-            Some(Locked { row, .. }) => self.matches(at, row.as_ref(), run, host).await.map(Some),
-            None => Ok(None),
-        }
-    }
 }
 
 impl<'p> Operator<'p> for LockOne<'p> {
     fn open(&mut self, run: &mut Run<'p>) {
         self.stage = Stage::Due;
-        if !may_skip_reading(self.row, run) {
+        if run.shares_view || !may_lock_blindly(self.row, run.view()) {
             self.go_the_ordinary_way(run);
         }
     }

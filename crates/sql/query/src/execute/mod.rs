@@ -16,6 +16,7 @@ mod distinct;
 mod document;
 mod evaluation;
 mod explain;
+mod flat;
 mod frame;
 mod groups;
 mod guarded;
@@ -72,11 +73,14 @@ pub use self::budget::{Budget, Extent, WorkSpace};
 pub(crate) use self::deferred::evaluate_alone;
 pub use self::delegating::write_pieces;
 pub(crate) use self::explain::ExplainOptions;
+pub(crate) use self::flat::Verdict;
 pub(crate) use self::guess::guess_habit;
 pub use self::inserter::Inserter;
 pub use self::instance::IdleRuns;
 use self::instance::{Instance, Operators};
+pub(crate) use self::lock::needed_columns;
 pub(crate) use self::lock_one::{Location, locate};
+pub(crate) use self::modify::MAX_ASSUMED_ROWS;
 pub use self::parallel::run_fragment;
 pub(crate) use self::rows::KeyTable;
 use self::rows::weigh;
@@ -302,6 +306,7 @@ pub(crate) async fn run_at_once(
     parameters: &[Value],
     most_rows: u64,
     mut first: Option<&mut Vec<Value>>,
+    has_tried_blind_lock: bool,
 ) -> Result<u64> {
     let _in_use = host.catalog_session().start_using(&plan.shared_table_locks);
     let refined = match &plan.refinement {
@@ -321,6 +326,7 @@ pub(crate) async fn run_at_once(
     operators.run.parameters.extend(parameters.iter().map(Value::copied));
     (operators.run.shares_view, operators.run.is_read_in_part) = (false, most_rows < u64::MAX);
     operators.run.first_fetch_rows = most_rows as usize;
+    operators.run.has_tried_blind_lock = has_tried_blind_lock;
     plan.guess_habit.iter().for_each(|habit| _ = view.guess(habit));
     operators.begin(view, host).await?;
     let _current = operators.run.view().make_current();

@@ -1,7 +1,9 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
 use tidepool_base::Key;
-use tidepool_txn::{EngineError, Isolation, LockMode, LockUse, Locked, RowKey, Source, WaitPolicy};
+use tidepool_txn::{
+    EngineError, Isolation, LockMode, LockUse, Locked, RowKey, Source, View, WaitPolicy,
+};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::budget::Reservation;
@@ -20,7 +22,7 @@ use crate::{Event, Host, TableWriter};
 
 const MAX_BATCH_ROWS: usize = 256;
 /// A larger INSERT would lose too much by running again.
-const MAX_ASSUMED_ROWS: usize = 16;
+pub const MAX_ASSUMED_ROWS: usize = 16;
 /// The legs of a transfer may be hot, and only a lock that is taken by itself can join a chain.
 const MOST_ROWS_LOCKED_SINGLY: usize = 3;
 const MAX_LATER_BATCH_ROWS: usize = 1024;
@@ -454,7 +456,7 @@ impl<'p> Writing<'p> {
     async fn resolve(
         &mut self,
         conflict: &'p Conflict,
-        (key, mut lock): (Key, Option<LockUse>),
+        (key, lock): (Key, Option<LockUse>),
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<Option<bool>> {
@@ -467,26 +469,7 @@ impl<'p> Writing<'p> {
         let at = RowKey { tree: table.tree, key };
         let Some(ConflictUpdate { excluded, shared, assignments, condition }) = &conflict.update
         else {
-            let transaction = host.transaction();
-            // An index entry doesn't tell whether its row has changed since the snapshot, or is about to.
-            if lock.is_none() && transaction.fixed_snapshot().is_some() {
-                let locked = match transaction.lock_to_insert(&at).await? {
-                    Some(locked) => locked,
-                    None => transaction.lock_newest(&at, LockMode::KeyShare).await?,
-                };
-                if locked.changed {
-                    return Err(EngineError::ConcurrentUpdate.into());
-                }
-                lock = Some(locked.lock);
-            }
-            if let Some(lock) = lock {
-                transaction.end_use(&at, lock).await?;
-            }
-            // The client learns that the row is there, so the commit must check it like any that was read.
-            if transaction.isolation() == Isolation::Serializable {
-                run.view().get(&at).await?;
-            }
-            return Ok(Some(false));
+            return pass_over(&at, lock, run.view()).await.map(|()| Some(false));
         };
         let locked = run.view().lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Wait).await?;
         let Locked { row, rewritten, lock, .. } = locked.expect("a wait skips nothing");
@@ -707,6 +690,30 @@ impl<'p> Writing<'p> {
             }
         }
     }
+}
+
+/// DO NOTHING, for the row that a new one collides with.
+pub(super) async fn pass_over(at: &RowKey, mut lock: Option<LockUse>, view: &View) -> Result<()> {
+    let transaction = view.transaction();
+    // An index entry doesn't tell whether its row has changed since the snapshot, or is about to.
+    if lock.is_none() && transaction.fixed_snapshot().is_some() {
+        let locked = match transaction.lock_to_insert(at).await? {
+            Some(locked) => locked,
+            None => transaction.lock_newest(at, LockMode::KeyShare).await?,
+        };
+        if locked.changed {
+            return Err(EngineError::ConcurrentUpdate.into());
+        }
+        lock = Some(locked.lock);
+    }
+    if let Some(lock) = lock {
+        transaction.end_use(at, lock).await?;
+    }
+    // The client learns that the row is there, so the commit must check it like any that was read.
+    if transaction.isolation() == Isolation::Serializable {
+        view.get(at).await?;
+    }
+    Ok(())
 }
 
 impl<'p> Operator<'p> for Writing<'p> {

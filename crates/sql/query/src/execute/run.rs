@@ -39,6 +39,8 @@ pub struct Run<'p> {
     view: Option<View>,
     /// Whether other statements read through the view too.
     pub shares_view: bool,
+    /// A flat program has found that the row can't be locked without a snapshot.
+    pub has_tried_blind_lock: bool,
     /// Whether its caller may stop before the last row, or let others run before it asks for the next.
     pub is_read_in_part: bool,
     /// If so, how many rows it asks for before either.
@@ -123,6 +125,7 @@ impl<'p> Run<'p> {
             parameters: Vec::new(),
             view: None,
             shares_view: false,
+            has_tried_blind_lock: false,
             is_read_in_part: false,
             first_fetch_rows: 0,
             locks_to_come: 0,
@@ -173,7 +176,7 @@ impl<'p> Run<'p> {
         self.join_filters.clear();
         self.listings.clear();
         self.evaluations.lists.get_mut().clear();
-        self.first_fetch_rows = 0;
+        (self.first_fetch_rows, self.has_tried_blind_lock) = (0, false);
         self.bounds.clear();
         if !(self.written.is_empty() && self.repetitions.is_empty()) {
             (self.written, self.repetitions) = Default::default();

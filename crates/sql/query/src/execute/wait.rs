@@ -236,6 +236,6 @@ impl<'p> Run<'p> {
 }
 
 /// Polls on a stack that has room, however deep the calls around it.
-fn on_roomy_stack<F: Future + Unpin>(mut work: F) -> impl Future<Output = F::Output> {
+pub(super) fn on_roomy_stack<F: Future + Unpin>(mut work: F) -> impl Future<Output = F::Output> {
     poll_fn(move |context| with_room(|| std::pin::Pin::new(&mut work).poll(context)))
 }

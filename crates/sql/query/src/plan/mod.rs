@@ -15,6 +15,7 @@ mod effort;
 mod equalities;
 mod estimate;
 mod first_rows;
+pub mod flat;
 mod guarded;
 mod guards;
 mod implication;

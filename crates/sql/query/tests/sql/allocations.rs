@@ -3,6 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use tidepool_base::{Shortcut, Shortcuts};
 use tidepool_catalog::{ObjectId, Table};
 use tidepool_query::{Execution, Host};
 use tidepool_txn::{Isolation, LockMode, RowKey};
@@ -54,6 +55,46 @@ fn of_statement(connection: &mut Connection, sql: &str) -> usize {
         while execution.next(connection).await.unwrap().is_some() {}
         assert_eq!(execution.row_count(), 1);
     })
+}
+
+#[test]
+fn a_flat_program_allocates_only_the_rows_that_it_writes() {
+    let _switches = Shortcuts::current().with(Shortcut::FlatPrograms, true).set_for_thread();
+    let connection = &mut Database::new().connect();
+    connection.rows("CREATE TABLE t (id int PRIMARY KEY, n numeric(9, 2) CHECK (n > 0))");
+    connection.rows("INSERT INTO t VALUES (1, 2.5)");
+    let id = ObjectId(connection.rows("SELECT 't'::regclass::oid")[0][0].parse().unwrap());
+    connection.begin(Isolation::ReadCommitted);
+    let table = connection.environment().viewer.catalog.table(id).unwrap().clone();
+    let row = |id| RowKey { tree: table.tree, key: Table::key_from([&Value::Int(id)]) };
+    let values = &[Value::Int(1), Value::Numeric(3.into())];
+    let followed = async |it: &mut Connection| {
+        drop(it.catalog_session().followed(it.transaction(), &table).await);
+    };
+    let read =
+        allocations(connection, async |it| drop(it.transaction().view().get_alone(&row(1)).await));
+    let update = allocations(connection, async |it| {
+        drop(it.transaction().view().lock_incumbent(&row(1), LockMode::NoKeyUpdate, None).await);
+        it.transaction().put(&row(1), table.encode_row(values).unwrap()).unwrap();
+        it.transaction().note_update(&row(1));
+        followed(it).await;
+    });
+    let insert = allocations(connection, async |it| {
+        it.transaction().insert(&row(2), table.encode_row(values).unwrap()).await.unwrap();
+        followed(it).await;
+    });
+    for (sql, most) in [
+        ("SELECT n + 1 FROM t WHERE id = $1", read),
+        ("UPDATE t SET n = n * 2 WHERE id = $1", update),
+        ("INSERT INTO t VALUES ($1 + 1, 3) RETURNING n", insert),
+    ] {
+        connection.begin(Isolation::ReadCommitted);
+        let plan = block_on(connection.plan(&tidepool_query::parse(sql).unwrap()[0].node)).unwrap();
+        let count = allocations(connection, async |it| {
+            assert_eq!(plan.run(it, &[Value::Int(1)]).await.unwrap(), 1);
+        });
+        assert!(plan.has_one_row_at_most() && count <= most, "{sql}: {count} for {most}");
+    }
 }
 
 #[test]

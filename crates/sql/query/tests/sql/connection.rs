@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use tidepool_base::Shortcut;
 use tidepool_catalog::{CatalogCache, CatalogSession, Function, ObjectId, SearchPath, Viewer};
 use tidepool_query::{
     Environment, Execution, Host, HostFunction, IdleRuns, NodeEnum, Pending, Plan, SqlPushdown,
@@ -171,12 +172,20 @@ impl Connection {
         let mut values =
             parameters.iter().zip(plan.parameters()).map(read).collect::<Result<Vec<_>>>()?;
         values.resize(plan.parameters().len(), Value::Null);
+        let show = |row: &[Value], context: &Context| {
+            let show = |it: &Value| if it.is_null() { "NULL".into() } else { it.to_text(context) };
+            Vec::from_iter(row.iter().map(show))
+        };
+        // As a session does.
+        if plan.has_one_row_at_most() || plan.columns().is_none() && Shortcut::FlatPrograms.is_on() {
+            let mut row = Vec::new();
+            let count = plan.run_for_first_row(self, &values, u64::MAX, &mut row).await?;
+            let rows = (count > 0 && plan.columns().is_some()).then(|| show(&row, &self.context));
+            return Ok(Answer { plan: Some(plan), rows: Vec::from_iter(rows), count });
+        }
         let (mut execution, mut rows) = (Execution::new(plan.clone(), values), Vec::new());
         while let Some(row) = execution.next(self).await? {
-            let show = |value: &Value| {
-                if value.is_null() { "NULL".into() } else { value.to_text(&self.context) }
-            };
-            rows.push(row.iter().map(show).collect());
+            rows.push(show(row, &self.context));
         }
         Ok(Answer { plan: Some(plan), rows, count: execution.row_count() })
     }

@@ -19,6 +19,8 @@ use std::fmt::Write;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
+use tidepool_base::switches::Marks;
+use tidepool_base::{Shortcut, Shortcuts};
 use tidepool_query::Command;
 use tidepool_txn::MemoryEngine;
 
@@ -37,16 +39,31 @@ scripts!(expressions, joins, subqueries, grouping, windows, writes, plans, incre
 
 type Running = Pin<Box<dyn Future<Output = (Connection, String)>>>;
 
+/// Flat programs must give the operators' answers, after the same waits and round trips.
 fn check(path: &str) {
     let script = std::fs::read_to_string(path).unwrap();
-    let printed = run(&script);
-    if std::env::var_os("REWRITE").is_some() {
-        return std::fs::write(path, printed).unwrap();
+    for is_flat in [false, true] {
+        let _switches = Shortcuts::current().with(Shortcut::FlatPrograms, is_flat).set_for_thread();
+        let printed = run(&script);
+        if std::env::var_os("REWRITE").is_some() {
+            return std::fs::write(path, printed).unwrap();
+        }
+        for (number, (expected, found)) in (1..).zip(script.lines().zip(printed.lines())) {
+            assert_eq!(found, expected, "{path}:{number}, flat: {is_flat}");
+        }
+        assert_eq!(printed.lines().count(), script.lines().count(), "{path}");
     }
-    for (number, (expected, found)) in (1..).zip(script.lines().zip(printed.lines())) {
-        assert_eq!(found, expected, "{path}:{number}");
+}
+
+#[test]
+fn statements_by_key_take_every_step_of_a_flat_program() {
+    let marks = Marks::start();
+    check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts/keys.sql"));
+    let steps = ["computes", "reads", "locks", "updates", "deletes", "inserts"];
+    for step in steps.into_iter().chain(["meets_a_conflict", "declines", "needs_a_snapshot"]) {
+        let count = marks.count(&format!("flat_program_{step}"));
+        assert!(count > 0 || !cfg!(debug_assertions), "none {step}");
     }
-    assert_eq!(printed.lines().count(), script.lines().count(), "{path}");
 }
 
 fn run(script: &str) -> String {

@@ -1,0 +1,160 @@
+//! Random statements by key, sent as drivers send them, with flat programs and without. Every answer must be PostgreSQL's.
+
+use std::cell::RefCell;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tidepool_base::switches::Marks;
+use tidepool_base::{Shortcut, Shortcuts};
+use tidepool_testbed::{Postgres, RawClient};
+
+use crate::fuzz::seeds;
+use crate::server::TestServer;
+
+const SETUP: &str = "
+    CREATE TABLE a (id int PRIMARY KEY, sum numeric(4, 1) NOT NULL CHECK (sum >= 0), version int, code int UNIQUE,
+        twice numeric GENERATED ALWAYS AS (sum * 2) STORED);
+    CREATE TABLE b (a int REFERENCES a ON DELETE CASCADE, line int, note text DEFAULT 'none', PRIMARY KEY (a, line));
+    CREATE INDEX ON b (note);
+    CREATE TABLE c (id int PRIMARY KEY, n int8 NOT NULL DEFAULT 0, a int REFERENCES a, sum numeric(3, 1) CHECK (sum < n));
+    CREATE FUNCTION pay(k int, amount int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE after a; BEGIN
+        UPDATE a SET sum = sum * amount, version = version + 1 WHERE id = k RETURNING * INTO STRICT after;
+        INSERT INTO b VALUES (k, after.version % 5) ON CONFLICT DO NOTHING;
+        RETURN after || ' ' || FOUND;
+    EXCEPTION WHEN no_data_found THEN
+        INSERT INTO a VALUES (k, amount, 0);
+        SELECT * INTO after FROM a WHERE id = k;
+        RETURN after;
+    END $$";
+
+/// Each takes two integers.
+const STATEMENTS: &[&str] = &[
+    "SELECT $1::int / $2::int",
+    "SELECT * FROM a WHERE id = $1 AND version <> $2",
+    "SELECT sum::int, 6 / version FROM a WHERE id = $1 LIMIT $2::int - 1",
+    "SELECT FROM b WHERE a = $1 AND line = $2",
+    "SELECT note FROM b WHERE line = $2 AND a = $1 LIMIT 1 FOR UPDATE",
+    "SELECT id FROM a WHERE code = $1 AND sum > $2::int FOR SHARE",
+    "SELECT * FROM c WHERE id = $1 + $2::int FOR KEY SHARE",
+    "INSERT INTO a VALUES ($1, $2::int * 7.77, 0, $2)",
+    "INSERT INTO a VALUES ($1, 1, 0, $2) ON CONFLICT (code) DO NOTHING RETURNING *",
+    "INSERT INTO b VALUES ($1, $2) RETURNING note, 1 / line",
+    "INSERT INTO b VALUES ($1, 1, 'x'), ($2, 6 / $2::int, DEFAULT)",
+    "INSERT INTO c VALUES ($1, 9, $2, 1.25), ($1 + 3, 5, NULL, NULL)",
+    "UPDATE a SET sum = sum * 9 - $2::int WHERE id = $1 RETURNING twice",
+    "UPDATE a SET sum = 3, version = version + 1 WHERE id = $1 AND version % 3 = $2",
+    "UPDATE a SET code = nullif($2, 0), version = code WHERE id = $1",
+    "UPDATE a SET id = $2 WHERE code = $1 RETURNING id",
+    "UPDATE b SET note = left(note || line, 3), line = line WHERE a = $1 AND line = $2 RETURNING *",
+    "UPDATE c SET n = nullif($2::int, 0) * 2 WHERE id = $1 RETURNING *",
+    "UPDATE c SET sum = sum * $2::int WHERE id = $1",
+    "UPDATE c SET a = $2 WHERE id = $1",
+    "DELETE FROM a WHERE id = $1 AND sum >= $2::int RETURNING sum",
+    "DELETE FROM c WHERE id = $1 + $2::int",
+    "SELECT pay($1, $2)",
+];
+const CONTROL: &[&str] = &[
+    "BEGIN",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE",
+    "BEGIN READ ONLY",
+    "COMMIT",
+    "COMMIT",
+    "COMMIT",
+    "COMMIT",
+    "SAVEPOINT s",
+    "ROLLBACK TO s",
+];
+
+thread_local!(static MARKS: RefCell<Option<Marks>> = const { RefCell::new(None) });
+
+fn bind_in_binary(client: &mut RawClient, statement: &str, arguments: [i32; 2]) {
+    let mut body = [b"\0", statement.as_bytes(), b"\0\0\x02\0\x01\0\x01\0\x02"].concat();
+    body.extend(arguments.iter().flat_map(|it| [4, *it]).flat_map(i32::to_be_bytes));
+    client.message(b'B', &[&body[..], b"\0\0"].concat());
+}
+
+/// Queues one request, and says what it was.
+fn queue_request(client: &mut RawClient, random: &mut SmallRng) -> String {
+    if random.random_ratio(1, 4) {
+        let sql = CONTROL.choose(random).unwrap();
+        client.query(sql);
+        return sql.to_string();
+    }
+    let (is_simple, mut story) = (random.random_ratio(1, 5), String::new());
+    for _ in 0..random.random_range(1..=3) {
+        let (number, form) = (random.random_range(0..STATEMENTS.len()), random.random_range(0..4));
+        let (sql, name) = (STATEMENTS[number], &format!("s{number}"));
+        let arguments = [random.random_range(1..=4), random.random_range(0..=4)];
+        let [first, second] = &arguments.map(|it: i32| it.to_string());
+        story += &format!("{};\n", sql.replace("$1", first).replace("$2", second));
+        if is_simple {
+            continue;
+        }
+        let max_rows = *[0, 0, 1, 2].choose(random).unwrap();
+        story += &format!("-- form {form}, {max_rows} rows\n");
+        match form {
+            0 => _ = client.parse("", sql).bind("", "", &[first, second]),
+            1 => bind_in_binary(client, name, arguments),
+            _ => _ = client.bind("", name, &[first, second]),
+        }
+        if random.random() {
+            client.message(b'D', b"P\0");
+        }
+        for _ in 0..if random.random_ratio(1, 8) { 2 } else { 1 } {
+            client.execute("", max_rows);
+        }
+    }
+    if is_simple { client.query(&story) } else { client.sync() };
+    story
+}
+
+/// A statement that fails may or may not have described its rows first.
+fn answers(client: &mut RawClient) -> Vec<String> {
+    let mut all = crate::mirror::answers(client, 1);
+    if let Some(at) = all.windows(2).position(|it| it[0] == "T" && it[1].starts_with("ERROR")) {
+        all.remove(at);
+    }
+    all
+}
+
+/// Returns how many flat programs have updated a row.
+fn compare_with_postgres(server: &TestServer) -> u64 {
+    server.ask(|_| MARKS.set(Some(Marks::start())));
+    let postgres = Postgres::start();
+    let mut ours = server.connect();
+    let mut theirs = RawClient::log_in(postgres.port(), "postgres", "").unwrap();
+    theirs.query("SET synchronous_commit = off").lines();
+    for client in [&mut ours, &mut theirs] {
+        assert!(!client.query(SETUP).lines().concat().contains("ERROR"));
+        for (number, sql) in STATEMENTS.iter().enumerate() {
+            client.parse(&format!("s{number}"), sql);
+        }
+        assert_eq!(client.sync().lines(), [""; 0]);
+    }
+    for seed in seeds(6000) {
+        let story = queue_request(&mut ours, &mut SmallRng::seed_from_u64(seed));
+        let bytes = ours.take_unsent();
+        let expected = answers(theirs.bytes(&bytes));
+        assert_eq!(answers(ours.bytes(&bytes)), expected, "seed {seed}:\n{story}");
+    }
+    server.ask(|_| MARKS.take().unwrap().count("flat_program_updates"))
+}
+
+fn turn_flat_programs(is_on: bool) {
+    std::mem::forget(Shortcuts::current().with(Shortcut::FlatPrograms, is_on).set_for_thread());
+}
+
+#[test]
+fn flat_programs_give_the_answers_of_postgres() {
+    let server = TestServer::start();
+    server.ask(|_| turn_flat_programs(true));
+    assert!(compare_with_postgres(&server) > 100 || !cfg!(debug_assertions));
+}
+
+#[test]
+fn so_do_the_operators() {
+    let server = TestServer::start();
+    server.ask(|_| turn_flat_programs(false));
+    assert_eq!(compare_with_postgres(&server), 0);
+}

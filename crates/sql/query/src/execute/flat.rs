@@ -1,0 +1,304 @@
+//! Running a [`Flat`] program. It allocates only what the transaction keeps.
+
+use std::pin::pin;
+
+use tidepool_base::{Row, Shortcut, mark, planted};
+use tidepool_txn::{RowKey, Source, View};
+use tidepool_types::{Context, Result, Value};
+
+use super::deferred::evaluate_alone;
+use super::lock_one::{Candidate, Location, locate, lock_if_matching, may_lock_blindly, named_key};
+use super::modify::{DOUBT_AFTER_CONFLICT, pass_over};
+use super::rows::recycle;
+use super::scan::decode;
+use super::wait::on_roomy_stack;
+use crate::evaluate::Inputs;
+use crate::expr::Expr;
+use crate::node::Lock;
+use crate::plan::flat::{Change, Flat, Insertion, Lookup, Work};
+use crate::write::{Agenda, NoPolicy};
+use crate::{Host, TableWriter};
+
+pub enum Verdict {
+    /// With the number of rows.
+    Done(u64),
+    /// It has done nothing, and the operators must.
+    Declined,
+    /// The same, but they must not try again to lock the row without a snapshot.
+    NeedsSnapshot,
+}
+
+/// What a run needs, and leaves empty for the next.
+#[derive(Default)]
+pub struct Scratch {
+    /// The row that was found, or that of VALUES.
+    found: Vec<Value>,
+    /// The rows to be written, end to end.
+    made: Vec<Value>,
+    agenda: Agenda,
+}
+
+struct Runner<'a> {
+    flat: &'a Flat,
+    parameters: &'a [Value],
+    view: View,
+    scratch: &'a mut Scratch,
+    /// Takes the first row's outputs.
+    first: Option<&'a mut Vec<Value>>,
+}
+
+impl Flat {
+    /// Appends its first row to `first`.
+    pub async fn run(
+        &self,
+        host: &mut dyn Host,
+        parameters: &[Value],
+        first: Option<&mut Vec<Value>>,
+    ) -> Result<Verdict> {
+        let (mut scratch, view) = (host.idle_runs().take_scratch(), host.transaction().view());
+        let mut runner = Runner { flat: self, parameters, view, scratch: &mut scratch, first };
+        let verdict = on_roomy_stack(pin!(runner.run(host))).await?;
+        drop(runner);
+        recycle(&mut scratch.found);
+        recycle(&mut scratch.made);
+        host.idle_runs().keep_scratch(scratch);
+        mark!(flat_program_declines, matches!(verdict, Verdict::Declined));
+        mark!(flat_program_needs_a_snapshot, matches!(verdict, Verdict::NeedsSnapshot));
+        Ok(verdict)
+    }
+}
+
+impl Runner<'_> {
+    async fn run(&mut self, host: &mut dyn Host) -> Result<Verdict> {
+        let inputs = Inputs::new(&[], self.parameters, host.context());
+        let is_generous = |limit| matches!(inputs.value(limit), Ok(Value::Null | Value::Int(1..)));
+        if !self.flat.limit.as_ref().is_none_or(is_generous) {
+            return Ok(Verdict::Declined);
+        }
+        match &self.flat.work {
+            Work::Nothing => {
+                mark!(flat_program_computes);
+                give(self.flat, &inputs, &mut self.first).map(|()| Verdict::Done(1))
+            }
+            Work::Read(lookup) if Shortcut::LoneReads.is_on() => self.read(lookup, host).await,
+            Work::Lock(lookup, lock, change) if may_lock_blindly(&lookup.row, &self.view) => {
+                self.lock(lookup, lock, change.as_ref(), host).await
+            }
+            Work::Insert(insertion) => self.insert(insertion, host).await,
+            Work::Read(_) | Work::Lock(..) => Ok(Verdict::Declined),
+        }
+    }
+
+    async fn read(&mut self, lookup: &Lookup, host: &dyn Host) -> Result<Verdict> {
+        mark!(flat_program_reads);
+        let (parameters, context) = (self.parameters, host.context());
+        let inputs = Inputs::new(&[], parameters, context);
+        let Some(at) = named_key(&lookup.table, &lookup.row, &inputs)? else {
+            return Ok(Verdict::Done(0));
+        };
+        let (row, values) = (self.view.get_alone(&at).await?, &mut self.scratch.found);
+        if !lookup.matches(row.as_ref(), values, parameters, context)? {
+            return Ok(Verdict::Done(0));
+        }
+        give(self.flat, &Inputs::new(values, parameters, context), &mut self.first)?;
+        Ok(Verdict::Done(1))
+    }
+
+    async fn lock(
+        &mut self,
+        lookup: &Lookup,
+        lock: &Lock,
+        change: Option<&Change>,
+        host: &mut dyn Host,
+    ) -> Result<Verdict> {
+        let (parameters, context, transaction) =
+            (self.parameters, host.context(), host.transaction());
+        if transaction.has_awaited_in(lookup.table.tree) {
+            return Ok(Verdict::Declined);
+        }
+        mark!(flat_program_locks);
+        let inputs = Inputs::new(&[], parameters, context);
+        let at = match locate(&lookup.table, &lookup.row, &inputs, transaction).await? {
+            Location::At(at) => at,
+            Location::Nowhere => return Ok(Verdict::Done(0)),
+            Location::Unknown => return Ok(Verdict::NeedsSnapshot),
+        };
+        let (view, values) = (&self.view, &mut self.scratch.found);
+        let wanted = &mut Wanted { lookup, view, values, parameters, context };
+        let Some(is_found) = lock_if_matching(lock, &lookup.row, &at, wanted).await? else {
+            return Ok(Verdict::NeedsSnapshot);
+        };
+        // A lock may bring a row that its last writer has yet to commit.
+        if self.flat.reads_clock {
+            Box::pin(transaction.observe(Source::Clock)).await?;
+        }
+        match change {
+            _ if !is_found => return Ok(Verdict::Done(0)),
+            Some(change) => self.change(change, &at, host).await?,
+            None => {
+                let inputs = Inputs::new(&self.scratch.found, parameters, context);
+                give(self.flat, &inputs, &mut self.first)?
+            }
+        }
+        Ok(Verdict::Done(1))
+    }
+
+    async fn change(&mut self, change: &Change, at: &RowKey, host: &mut dyn Host) -> Result<()> {
+        let Scratch { found: old, made: new, agenda } = &mut *self.scratch;
+        let mut writer = TableWriter::sharing(change.layout.clone(), agenda.clone());
+        let _current = self.view.make_current();
+        let left = if let Some(assignments) = &change.assignments {
+            mark!(flat_program_updates);
+            new.extend(old.iter().map(Value::copied));
+            let inputs = Inputs::new(old, self.parameters, host.context());
+            for (position, expr) in assignments {
+                new[usize::from(*position)].set(inputs.value(expr)?);
+            }
+            writer = writer.setting(assignments.iter().map(|it| it.0));
+            writer.update_under(host, &at.key, old, new, &mut NoPolicy).await?;
+            new
+        } else {
+            mark!(flat_program_deletes);
+            Box::pin(writer.delete(host, &at.key, old)).await?;
+            old
+        };
+        give(self.flat, &Inputs::new(left, self.parameters, host.context()), &mut self.first)?;
+        finish(agenda, host).await
+    }
+
+    async fn insert(&mut self, insertion: &Insertion, host: &mut dyn Host) -> Result<Verdict> {
+        mark!(flat_program_inserts);
+        let _current = self.view.make_current();
+        let (Scratch { found, made, agenda }, width) = (&mut *self.scratch, insertion.values.len());
+        // Why a later row could not be made. The errors of those before it come first.
+        let (mut failure, mut whole_rows) = (None, 0);
+        for given in &insertion.given {
+            found.clear();
+            let mut outcome = compute(given, &[], self.parameters, found, host).await;
+            if outcome.is_ok() {
+                outcome = compute(&insertion.values, found, self.parameters, made, host).await;
+            }
+            match outcome {
+                Ok(()) => whole_rows += 1,
+                Err(error) if whole_rows == 0 || error.engine.is_some() => return Err(error),
+                Err(error) => {
+                    failure = Some(error);
+                    break;
+                }
+            }
+        }
+        let mut writer = TableWriter::sharing(insertion.layout.clone(), agenda.clone());
+        if whole_rows > 1 && !host.transaction().may_assume() {
+            let rows = (0..whole_rows).map(|row| &made[row * width..][..width]);
+            Box::pin(writer.lock_ahead(host, rows)).await?;
+        }
+        let mut count = 0;
+        for row in 0..whole_rows {
+            let row = &mut made[row * width..][..width];
+            writer.prepare_insert(host, row, &mut NoPolicy).await?;
+            if let Some(conflict) = &insertion.conflict
+                && !(conflict.doubt.conflicts.fade() == 0
+                    && writer.will_assume_free(host, row).await)
+                && let Some((key, lock)) =
+                    Box::pin(writer.find_conflict(host, &conflict.arbiters, row)).await?
+            {
+                mark!(flat_program_meets_a_conflict);
+                conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
+                let at = RowKey { tree: insertion.layout.table.tree, key };
+                Box::pin(pass_over(&at, lock, &self.view)).await?;
+                continue;
+            }
+            writer.store_new(host, row).await?;
+            give(self.flat, &Inputs::new(row, self.parameters, host.context()), &mut self.first)?;
+            count += 1;
+        }
+        if let Some(error) = failure {
+            return Err(error);
+        }
+        finish(agenda, host).await.map(|()| Verdict::Done(count))
+    }
+}
+
+/// Appends the values to `row`.
+#[inline]
+async fn compute(
+    exprs: &[Expr],
+    slots: &[Value],
+    parameters: &[Value],
+    row: &mut Vec<Value>,
+    host: &mut dyn Host,
+) -> Result<()> {
+    for expr in exprs {
+        row.push(match Inputs::new(slots, parameters, host.context()).value_at_hand(expr) {
+            Some(value) => value,
+            None => evaluate_alone(expr, slots, parameters, host).await?,
+        });
+    }
+    Ok(())
+}
+
+/// Computes a row's outputs, which may fail even if no one wants them.
+fn give(flat: &Flat, inputs: &Inputs<'_>, first: &mut Option<&mut Vec<Value>>) -> Result<()> {
+    let mut row = first.take();
+    for expr in &flat.outputs {
+        let value = inputs.value(expr)?;
+        if let Some(row) = &mut row {
+            row.push(value);
+        }
+    }
+    Ok(())
+}
+
+/// Enforces foreign keys.
+#[inline]
+async fn finish(agenda: &Agenda, host: &mut dyn Host) -> Result<()> {
+    if planted!(sql_flat_program_skips_checks) {
+        agenda.clear();
+    } else if !agenda.is_empty() {
+        Box::pin(agenda.work_off(host)).await?;
+        agenda.clear();
+    }
+    Ok(())
+}
+
+impl Lookup {
+    /// Also leaves the row in `values`.
+    fn matches(
+        &self,
+        row: Option<&Row>,
+        values: &mut Vec<Value>,
+        parameters: &[Value],
+        context: &Context,
+    ) -> Result<bool> {
+        let (Some(row), stored) = (row, &self.table.columns) else { return Ok(false) };
+        values.resize_with(stored.len(), || Value::Null);
+        decode(self.columns.iter().map(|&at| (at, &stored[at])), row, values)?;
+        Inputs::new(values, parameters, context).all_hold(&self.conditions)
+    }
+}
+
+struct Wanted<'a> {
+    lookup: &'a Lookup,
+    view: &'a View,
+    values: &'a mut Vec<Value>,
+    parameters: &'a [Value],
+    context: &'a Context,
+}
+
+impl Candidate for Wanted<'_> {
+    fn view(&self) -> &View {
+        self.view
+    }
+
+    fn arguments(&self) -> (&[Value], &Context) {
+        (self.parameters, self.context)
+    }
+
+    fn calls_functions(&self) -> bool {
+        false
+    }
+
+    async fn matches(&mut self, _: &RowKey, row: Option<&Row>) -> Result<bool> {
+        self.lookup.matches(row, self.values, self.parameters, self.context)
+    }
+}
