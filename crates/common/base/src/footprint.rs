@@ -4,6 +4,8 @@
 //! meet its blocks one by one, each a miss of about 200 ns (`journal/payday-bytes-and-misses.md`). Its *footprint* lists them: those
 //! that it has allocated and not freed, as the allocator reports, and those that it names with [`keep_warm`].
 //!
+//! That costs thousands of instructions a step, so it is done only on a thread whose tasks are so many that they do push each other out.
+//!
 //! A footprint holds only addresses, which are never followed. So it may be wrong in any way.
 
 use std::cell::Cell;
@@ -15,6 +17,10 @@ const HALF_A_TRAIL: usize = 128;
 const MOST_BLOCKS: usize = 48;
 const MOST_LINES: usize = 128;
 const MOST_ROOM_BYTES: usize = 384;
+/// Footprints are kept while so many steps of other tasks come between two of one task, on average.
+const LEAST_CROWD: u32 = 12;
+/// That average goes by about so many steps.
+const STEPS_AVERAGED: u32 = 64;
 /// An `Rc` or an `Arc` keeps these before its value.
 const COUNTS_BYTES: usize = 16;
 /// An address leaves this many high bits free, for a count of lines.
@@ -26,6 +32,8 @@ thread_local! {
             blocks: [const { Cell::new(Block::NONE) }; _],
             added: Cell::new(0),
             is_kept: Cell::new(false),
+            steps: Cell::new(0),
+            crowds: Cell::new(0),
             places: [const { Cell::new(0) }; _],
         }
     };
@@ -41,11 +49,16 @@ struct Trail {
     added: Cell<usize>,
     /// Whether a task is running that will want it.
     is_kept: Cell<bool>,
+    /// Of all tasks.
+    steps: Cell<u32>,
+    /// The average crowd, times [`STEPS_AVERAGED`].
+    crowds: Cell<u32>,
     /// Where the last block with each hash was put.
     places: [Cell<u8>; 1 << u8::BITS],
 }
 
 pub struct Footprint {
+    last_step: u32,
     count: usize,
     blocks: [Block; MOST_BLOCKS],
 }
@@ -107,7 +120,7 @@ impl Trail {
 
 impl Default for Footprint {
     fn default() -> Footprint {
-        Footprint { count: 0, blocks: [Block::NONE; _] }
+        Footprint { last_step: 0, count: 0, blocks: [Block::NONE; _] }
     }
 }
 
@@ -115,7 +128,7 @@ impl Footprint {
     /// Runs a step of the task.
     #[inline]
     pub fn retrace<T>(&mut self, step: impl FnOnce() -> T) -> T {
-        if !Shortcut::Footprints.is_on() {
+        if !(self.count_step() && Shortcut::Footprints.is_on()) {
             self.count = 0;
             return step();
         }
@@ -123,6 +136,18 @@ impl Footprint {
         let result = step();
         self.end_step();
         result
+    }
+
+    /// Says whether the thread is crowded.
+    #[inline]
+    fn count_step(&mut self) -> bool {
+        TRAIL.with(|Trail { steps, crowds, .. }| {
+            let step = steps.replace(steps.get().wrapping_add(1));
+            let crowd = step.wrapping_sub(std::mem::replace(&mut self.last_step, steps.get()));
+            // One that was idle for long says little of the others.
+            crowds.update(|sum| sum - sum / STEPS_AVERAGED + crowd.min(4 * LEAST_CROWD));
+            crowds.get() >= LEAST_CROWD * STEPS_AVERAGED
+        })
     }
 
     fn begin_step(&self) {
@@ -200,8 +225,21 @@ mod tests {
     use super::*;
 
     fn after(footprint: &mut Footprint, step: impl FnOnce()) -> Vec<usize> {
-        footprint.retrace(step);
+        footprint.begin_step();
+        step();
+        footprint.end_step();
         footprint.blocks[..footprint.count].iter().map(|block| block.address()).collect()
+    }
+
+    #[test]
+    fn footprints_are_kept_only_among_many_tasks() {
+        let are_kept_among = |count: u32| {
+            let mut all = Vec::from_iter((0..count).map(|_| Footprint::default()));
+            (0..1000)
+                .fold(false, |_, step| all[(step % count) as usize].retrace(Footprint::is_kept))
+        };
+        let kept = [4, 2 * LEAST_CROWD, 4].map(are_kept_among);
+        assert_eq!(kept, [false, true, false]);
     }
 
     #[test]

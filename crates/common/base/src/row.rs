@@ -88,6 +88,12 @@ impl Row {
         }
     }
 
+    /// Appends a field as another row has it: see [`Fields::next_encoded`].
+    #[inline]
+    pub fn push_encoded(&mut self, field: &[u8]) {
+        self.0.extend_from_slice(field);
+    }
+
     pub fn fields(&self) -> Fields<'_> {
         Fields::of(self)
     }
@@ -186,6 +192,16 @@ impl<'row> Fields<'row> {
             [3, length @ ..0x80, rest @ ..] => 2 + rest.len().min((*length).into()),
             _ => self.first_bytes_slowly(),
         }
+    }
+
+    #[inline]
+    pub fn is_at_null(&self) -> bool {
+        self.0.first() == Some(&0)
+    }
+
+    #[inline]
+    pub fn next_encoded(&mut self) -> Option<&'row [u8]> {
+        self.0.split_off(..self.first_bytes()).filter(|field| !field.is_empty())
     }
 
     fn first_bytes_slowly(&self) -> usize {

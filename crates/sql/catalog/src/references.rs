@@ -70,6 +70,19 @@ impl Link {
         Ok(parent.map(|parent| Link { child, parent, position, catalog }))
     }
 
+    /// The obligation's, if that is between the same tables, whose locks have thus been entered.
+    fn beside(&self, obligation: &Obligation) -> Option<Link> {
+        let Link { child, parent, catalog, .. } = self;
+        let is_meant = |key: &ForeignKey| key.id == obligation.key && key.parent == parent.id;
+        let position = child.foreign_keys.iter().position(is_meant)?;
+        (child.id == obligation.child).then(|| Link {
+            child: child.clone(),
+            parent: parent.clone(),
+            position,
+            catalog: catalog.clone(),
+        })
+    }
+
     pub fn key(&self) -> &ForeignKey {
         &self.child.foreign_keys[self.position]
     }
@@ -299,8 +312,13 @@ impl CatalogSession {
                         duplicate => return Ok(duplicate),
                     }
                 }
-                let mut link =
-                    Link::enter(self, transaction, obligation.child, obligation.key).await?;
+                let last: Option<&(_, Link, _)> = linked.last();
+                let mut link = match last.and_then(|(_, link, _)| link.beside(obligation)) {
+                    None => {
+                        Link::enter(self, transaction, obligation.child, obligation.key).await?
+                    }
+                    known => known,
+                };
                 if let Some(link) = link.as_mut().filter(|it| it.parent.partitioning.is_some()) {
                     let (key, reference) = (link.key(), &obligation.reference);
                     link.catalog =

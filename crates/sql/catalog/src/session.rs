@@ -211,7 +211,8 @@ impl CatalogSession {
         let mut version = None;
         for (position, &table_lock) in table_locks.iter().enumerate() {
             // Only the last one's version counts.
-            let is_needless = position + 1 < table_locks.len() && transaction.has_entered(table_lock);
+            let is_needless =
+                position + 1 < table_locks.len() && transaction.has_entered(table_lock);
             if is_needless || crate::table_locks::is_implied(table_lock, transaction) {
                 continue;
             }

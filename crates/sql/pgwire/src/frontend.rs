@@ -115,7 +115,9 @@ impl Sequel {
     pub fn length(self) -> usize {
         match self {
             Sequel::Run { is_described, .. } => {
-                usize::from(is_described) * Self::DESCRIBE.len() + Self::EXECUTE.len() + size_of::<i32>()
+                usize::from(is_described) * Self::DESCRIBE.len()
+                    + Self::EXECUTE.len()
+                    + size_of::<i32>()
             }
             Sequel::Unknown | Sequel::Execute => 0,
         }

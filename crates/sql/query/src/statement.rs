@@ -388,7 +388,8 @@ impl Plan {
     /// Whether it is known to have no second row, so that [`Self::run_for_first_row`] is the quickest way to all.
     #[inline]
     pub fn has_one_row_at_most(&self) -> bool {
-        self.flat().is_some_and(|flat| !matches!(&flat.work, Work::Insert(it) if it.given.len() > 1))
+        self.flat()
+            .is_some_and(|flat| !matches!(&flat.work, Work::Insert(it) if it.given.len() > 1))
     }
 
     /// Runs the statement, and appends its first row to `first`. Returns the number of rows. A query

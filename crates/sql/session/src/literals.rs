@@ -45,6 +45,31 @@ const KEEPING_WORDS: &[(&str, Kept)] = &[
 
 const AFTER_ORDER: &[&str] = &["conflict", "limit", "offset", "returning"];
 
+/// The other words that [`Clauses::note_keyword`] asks for.
+const OTHER_KEYWORDS: &[&str] = &["do", "from", "having", "offset", "on", "returning", "select"];
+
+/// Rules out most words that are in neither list, by their first letters and their lengths.
+#[inline]
+fn may_be_notable(word: &str) -> bool {
+    const fn place_of(word: &str) -> (usize, u32) {
+        (word.as_bytes()[0] as usize % 32, 1 << (word.len() % 32))
+    }
+    const LENGTHS: [u32; 32] = {
+        let (mut all, mut at) = ([0; 32], 0);
+        while at < KEEPING_WORDS.len() + OTHER_KEYWORDS.len() {
+            let (letter, length) = place_of(match at.checked_sub(KEEPING_WORDS.len()) {
+                None => KEEPING_WORDS[at].0,
+                Some(at) => OTHER_KEYWORDS[at],
+            });
+            all[letter] |= length;
+            at += 1;
+        }
+        all
+    };
+    let (letter, length) = place_of(word);
+    LENGTHS[letter] & length != 0
+}
+
 /// The last words of the types that are often written before a string, as in `date '2020-01-31'`.
 const PREFIXED_TYPES: &[&str] = &["date", "interval", "time", "timestamp", "timestamptz"];
 
@@ -91,14 +116,24 @@ impl<'text> Clauses<'text> {
     }
 
     fn note_word(&mut self, word: &'text str) {
-        let is = |other: &str| word.eq_ignore_ascii_case(other);
+        self.is_after_comparison = false;
+        if may_be_notable(word) {
+            self.note_keyword(word);
+        }
+        self.last_word = word;
+    }
+
+    fn note_keyword(&mut self, word: &str) {
+        let is = |other: &str| {
+            debug_assert!(may_be_notable(other));
+            word.eq_ignore_ascii_case(other)
+        };
         // After IS DISTINCT, FROM is part of an operator. CONFLICT is no reserved word.
         let is_after_distinct = self.last_word.eq_ignore_ascii_case("distinct");
         let is_name = is("conflict") && !self.last_word.eq_ignore_ascii_case("on");
         self.keeps_until.take_if(|(depth, ends)| {
             *depth == self.depth && ends.iter().any(|it| is(it)) && !is_after_distinct && !is_name
         });
-        self.is_after_comparison = false;
         self.keeps_until.take_if(|it| it.0 == self.depth && is("having") && !self.has_kept);
         let mut kept = KEEPING_WORDS.iter().find(|it| is(it.0)).map(|it| it.1);
         if is("select") {
@@ -117,7 +152,6 @@ impl<'text> Clauses<'text> {
             Some(Kept::Until(ends)) => _ = self.keeps_until.get_or_insert((self.depth, ends)),
             None => {}
         }
-        self.last_word = word;
     }
 
     /// Those that a clause which begins here may be matched against.
@@ -207,6 +241,10 @@ fn lift_by<'text>(
     let (mut at, mut copied) = (start, start);
     while let Some(&byte) = bytes.get(at) {
         let (literal, end) = match (byte, bytes.get(at + 1)) {
+            (b' ', _) => {
+                at += 1;
+                continue;
+            }
             (b';', _) => break,
             (b'$' | b'\\', _) | (b'&', Some(b'\'' | b'"')) | (b'.', Some(b'0'..=b'9')) => {
                 return None;
@@ -318,8 +356,17 @@ fn closing_quote(bytes: &[u8], open: usize) -> Option<usize> {
     }
 }
 
+#[inline]
 fn is_in_word(byte: &u8) -> bool {
-    byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii()
+    const TABLE: [bool; 256] = {
+        let (mut all, mut byte) = ([true; 256], 0_u8);
+        while byte.is_ascii() {
+            all[byte as usize] = byte.is_ascii_alphanumeric() || byte == b'_';
+            byte += 1;
+        }
+        all
+    };
+    TABLE[usize::from(*byte)]
 }
 
 #[cfg(test)]

@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_query::{Host, Plan, Reading};
 use tidepool_query::ast::FetchDirection;
+use tidepool_query::{Host, Plan, Reading};
 use tidepool_types::{Context, Oid, Result, Type, Value, bail};
 
 use crate::block::Phase;
@@ -249,7 +249,8 @@ impl Session {
             State::Bound(prepared, arguments) => {
                 self.begin_audit(prepared, prepared.parsed.text(), arguments).await?;
                 // Only a named portal can be a cursor, and so must keep its place.
-                let fits = name.is_empty() && prepared.plan().is_some_and(Plan::has_one_row_at_most);
+                let fits =
+                    name.is_empty() && prepared.plan().is_some_and(Plan::has_one_row_at_most);
                 if max_rows.is_none() || fits || self.columns_of(prepared).is_none() {
                     let outcome = tidepool_base::await_apart!(self.perform(
                         prepared,

@@ -159,7 +159,9 @@ impl Parsed {
 fn frees_things(node: &NodeEnum) -> bool {
     use NodeEnum::{ClosePortalStmt, DeallocateStmt, DiscardStmt, DropStmt, UnlistenStmt};
     match node {
-        ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | DropStmt(_) | UnlistenStmt(_) => true,
+        ClosePortalStmt(_) | DeallocateStmt(_) | DiscardStmt(_) | DropStmt(_) | UnlistenStmt(_) => {
+            true
+        }
         NodeEnum::VariableSetStmt(set) => set.args.is_empty(),
         _ => false,
     }

@@ -131,13 +131,17 @@ impl Cast {
                 integer::fitted(Some(number), &self.to).map(Value::Int)
             }
             // Money takes these at nearly every write.
-            Value::Int(number) if let (true, Type::Numeric(to)) = (self.from.is_integer(), &self.to) => {
+            Value::Int(number)
+                if let (true, Type::Numeric(to)) = (self.from.is_integer(), &self.to) =>
+            {
                 Numeric::from(number).fitted(*to).map(Value::Numeric)
             }
             Value::Numeric(number) if let Type::Numeric(to) = self.to => {
                 number.fitted(to).map(Value::Numeric)
             }
-            Value::Numeric(number) if self.to.is_integer() => number.to_integer(&self.to).map(Value::Int),
+            Value::Numeric(number) if self.to.is_integer() => {
+                number.to_integer(&self.to).map(Value::Int)
+            }
             Value::Date(days) if self.is_compared && datetime::is_past_timestamps(days) => {
                 Ok(match self.to {
                     Type::TimestampTz(_) => Value::TimestampTz(datetime::TIMESTAMPS.end),

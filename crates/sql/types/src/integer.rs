@@ -43,7 +43,8 @@ pub(crate) fn parse(text: &str, of: &Type) -> Result<i64> {
 pub(crate) fn read_plain(bytes: &[u8]) -> Option<i64> {
     let (sign, digits) = bytes.strip_prefix(b"-").map_or((1, bytes), |rest| (-1, rest));
     let mut digits = (1..=18).contains(&digits.len()).then_some(digits)?.iter();
-    let add = |sum: i64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + i64::from(byte - b'0'));
+    let add =
+        |sum: i64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + i64::from(byte - b'0'));
     Some(sign * digits.try_fold(0, add)?)
 }
 

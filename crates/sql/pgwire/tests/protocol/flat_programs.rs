@@ -105,7 +105,11 @@ fn queue_request(client: &mut RawClient, random: &mut SmallRng) -> String {
             client.execute("", max_rows);
         }
     }
-    if is_simple { client.query(&story) } else { client.sync() };
+    if is_simple {
+        client.query(&story)
+    } else {
+        client.sync()
+    };
     story
 }
 

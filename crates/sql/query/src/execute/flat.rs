@@ -2,12 +2,14 @@
 
 use std::pin::pin;
 
-use tidepool_base::{Row, Shortcut, mark, planted};
+use tidepool_base::{Row, Shortcut, await_apart, mark, planted};
 use tidepool_txn::{RowKey, Source, View};
 use tidepool_types::{Context, Result, Value};
 
 use super::deferred::evaluate_alone;
-use super::lock_one::{Candidate, Location, locate, lock_if_matching, may_lock_blindly, named_key};
+use super::lock_one::{
+    Candidate, Finding, Location, locate, lock_if_matching, may_lock_blindly, named_key,
+};
 use super::modify::{DOUBT_AFTER_CONFLICT, pass_over};
 use super::rows::recycle;
 use super::scan::decode;
@@ -97,7 +99,7 @@ impl Runner<'_> {
             return Ok(Verdict::Done(0));
         };
         let (row, values) = (self.view.get_alone(&at).await?, &mut self.scratch.found);
-        if !lookup.matches(row.as_ref(), values, parameters, context)? {
+        if !row.map_or(Ok(false), |row| lookup.matches(&row, values, parameters, context))? {
             return Ok(Verdict::Done(0));
         }
         give(self.flat, &Inputs::new(values, parameters, context), &mut self.first)?;
@@ -125,16 +127,18 @@ impl Runner<'_> {
         };
         let (view, values) = (&self.view, &mut self.scratch.found);
         let wanted = &mut Wanted { lookup, view, values, parameters, context };
-        let Some(is_found) = lock_if_matching(lock, &lookup.row, &at, wanted).await? else {
-            return Ok(Verdict::NeedsSnapshot);
+        let found = match lock_if_matching(lock, &lookup.row, &at, wanted).await? {
+            Finding::Row(row) => Some(row),
+            Finding::Nothing => None,
+            Finding::NeedsSnapshot => return Ok(Verdict::NeedsSnapshot),
         };
         // A lock may bring a row that its last writer has yet to commit.
         if self.flat.reads_clock {
             Box::pin(transaction.observe(Source::Clock)).await?;
         }
+        let Some(stored) = found else { return Ok(Verdict::Done(0)) };
         match change {
-            _ if !is_found => return Ok(Verdict::Done(0)),
-            Some(change) => self.change(change, &at, host).await?,
+            Some(change) => self.change(change, &at, &stored, host).await?,
             None => {
                 let inputs = Inputs::new(&self.scratch.found, parameters, context);
                 give(self.flat, &inputs, &mut self.first)?
@@ -143,26 +147,42 @@ impl Runner<'_> {
         Ok(Verdict::Done(1))
     }
 
-    async fn change(&mut self, change: &Change, at: &RowKey, host: &mut dyn Host) -> Result<()> {
+    async fn change(
+        &mut self,
+        Change { layout, assignments, may_splice }: &Change,
+        at: &RowKey,
+        stored: &Row,
+        host: &mut dyn Host,
+    ) -> Result<()> {
         let Scratch { found: old, made: new, agenda } = &mut *self.scratch;
-        let mut writer = TableWriter::sharing(change.layout.clone(), agenda.clone());
-        let _current = self.view.make_current();
-        let left = if let Some(assignments) = &change.assignments {
-            mark!(flat_program_updates);
-            new.extend(old.iter().map(Value::copied));
-            let inputs = Inputs::new(old, self.parameters, host.context());
-            for (position, expr) in assignments {
-                new[usize::from(*position)].set(inputs.value(expr)?);
-            }
-            writer = writer.setting(assignments.iter().map(|it| it.0));
-            writer.update_under(host, &at.key, old, new, &mut NoPolicy).await?;
-            new
-        } else {
+        let Some(assignments) = assignments else {
             mark!(flat_program_deletes);
+            let _current = self.view.make_current();
+            let mut writer = TableWriter::sharing(layout.clone(), agenda.clone());
             Box::pin(writer.delete(host, &at.key, old)).await?;
-            old
+            give(self.flat, &Inputs::new(old, self.parameters, host.context()), &mut self.first)?;
+            return finish(agenda, host).await;
         };
-        give(self.flat, &Inputs::new(left, self.parameters, host.context()), &mut self.first)?;
+        mark!(flat_program_updates);
+        new.extend(old.iter().map(Value::copied));
+        let inputs = Inputs::new(old, self.parameters, host.context());
+        for (position, expr) in assignments {
+            new[usize::from(*position)].set(inputs.value(expr)?);
+        }
+        let is_assigned = |at: usize| assignments.iter().any(|it| usize::from(it.0) == at);
+        if !(*may_splice && layout.splice(host, at, stored, new, is_assigned).await?) {
+            if *may_splice {
+                mark!(flat_program_decodes_the_rest);
+                decode(layout.table.columns.iter().enumerate(), stored, old)?;
+                let others = (0..old.len()).filter(|&at| !is_assigned(at));
+                others.for_each(|at| new[at].set(old[at].copied()));
+            }
+            let _current = self.view.make_current();
+            let mut writer = TableWriter::sharing(layout.clone(), agenda.clone())
+                .setting(assignments.iter().map(|it| it.0));
+            await_apart!(writer.update_under(host, &at.key, old, new, &mut NoPolicy))?;
+        }
+        give(self.flat, &Inputs::new(new, self.parameters, host.context()), &mut self.first)?;
         finish(agenda, host).await
     }
 
@@ -240,6 +260,7 @@ async fn compute(
 /// Computes a row's outputs, which may fail even if no one wants them.
 fn give(flat: &Flat, inputs: &Inputs<'_>, first: &mut Option<&mut Vec<Value>>) -> Result<()> {
     let mut row = first.take();
+    row.iter_mut().for_each(|row| row.reserve(flat.outputs.len()));
     for expr in &flat.outputs {
         let value = inputs.value(expr)?;
         if let Some(row) = &mut row {
@@ -265,12 +286,12 @@ impl Lookup {
     /// Also leaves the row in `values`.
     fn matches(
         &self,
-        row: Option<&Row>,
+        row: &Row,
         values: &mut Vec<Value>,
         parameters: &[Value],
         context: &Context,
     ) -> Result<bool> {
-        let (Some(row), stored) = (row, &self.table.columns) else { return Ok(false) };
+        let stored = &self.table.columns;
         values.resize_with(stored.len(), || Value::Null);
         decode(self.columns.iter().map(|&at| (at, &stored[at])), row, values)?;
         Inputs::new(values, parameters, context).all_hold(&self.conditions)
@@ -298,7 +319,7 @@ impl Candidate for Wanted<'_> {
         false
     }
 
-    async fn matches(&mut self, _: &RowKey, row: Option<&Row>) -> Result<bool> {
+    async fn matches(&mut self, _: &RowKey, row: &Row) -> Result<bool> {
         self.lookup.matches(row, self.values, self.parameters, self.context)
     }
 }

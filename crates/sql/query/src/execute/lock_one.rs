@@ -64,7 +64,11 @@ pub async fn locate(
 }
 
 /// The key that names the row, in the table or in the index.
-pub(super) fn named_key(table: &Table, row: &OnlyRow, inputs: &Inputs<'_>) -> Result<Option<RowKey>> {
+pub(super) fn named_key(
+    table: &Table,
+    row: &OnlyRow,
+    inputs: &Inputs<'_>,
+) -> Result<Option<RowKey>> {
     if !inputs.all_hold(&row.preconditions)? {
         return Ok(None);
     }
@@ -93,16 +97,23 @@ pub(super) trait Candidate {
     fn calls_functions(&self) -> bool;
 
     /// Also keeps the row's values.
-    async fn matches(&mut self, at: &RowKey, row: Option<&Row>) -> Result<bool>;
+    async fn matches(&mut self, at: &RowKey, row: &Row) -> Result<bool>;
 }
 
-/// Whether the row counts, and so stays locked. `None` if that takes a snapshot.
+/// What has come of a lock without a snapshot.
+pub(super) enum Finding {
+    /// It counts, and so stays locked.
+    Row(Row),
+    Nothing,
+    NeedsSnapshot,
+}
+
 pub(super) async fn lock_if_matching(
     lock: &Lock,
     row: &OnlyRow,
     at: &RowKey,
     candidate: &mut impl Candidate,
-) -> Result<Option<bool>> {
+) -> Result<Finding> {
     let (target, view) = (&lock.targets[0], candidate.view());
     let is_read_committed = view.transaction().isolation() == Isolation::ReadCommitted;
     let may_wait = target.wait == WaitPolicy::Wait && is_read_committed;
@@ -113,14 +124,14 @@ pub(super) async fn lock_if_matching(
         && view.has_snapshot()
         && !(forecast.is_some() && view.leave_snapshot_for_crowd(at))
     {
-        return Ok(None);
+        return Ok(Finding::NeedsSnapshot);
     }
     // A forecast's guards tell the owner not to wait for a row that doesn't match.
     let is_sure =
         lock.recheck.len() == row.key.len() + row.one_time_filters.len() || forecast.is_some();
     if !is_sure && !is_read_committed && !Box::pin(lock_if_unchanged(at, target.mode, view)).await?
     {
-        return Ok(None);
+        return Ok(Finding::NeedsSnapshot);
     }
     let mut locked = match may_wait && is_sure {
         true => view.lock_incumbent(at, target.mode, forecast).await?,
@@ -129,22 +140,27 @@ pub(super) async fn lock_if_matching(
     if let Some(locked) = locked.as_mut().filter(|_| target.mode == LockMode::KeyShare) {
         Box::pin(keep_to_snapshot(locked, at, &target.of.table, view)).await?;
     }
-    let found = match locked {
-        Some(Locked { rewritten: true, .. }) if !row.is_alone => None,
-        Some(locked) if candidate.matches(at, locked.row.as_ref()).await? => Some(true),
+    let finding = match locked {
+        Some(Locked { rewritten: true, .. }) if !row.is_alone => Finding::NeedsSnapshot,
+        Some(Locked { row: Some(found), .. }) if candidate.matches(at, &found).await? => {
+            Finding::Row(found)
+        }
         // PostgreSQL would not have locked a row that doesn't match.
         Some(Locked { lock, .. }) => {
             Box::pin(candidate.view().transaction().end_use(at, lock)).await?;
-            Some(false)
+            Finding::Nothing
         }
         // A function or another part could read other rows, and so give the statement a snapshot.
         None if may_wait && !is_sure && row.is_alone && !candidate.calls_functions() => {
             Box::pin(wait_if_matching(at, target.mode, candidate)).await?
         }
-        None => None,
+        None => Finding::NeedsSnapshot,
     };
-    // An index's entry was not locked, so by now the key may be that of another row.
-    Ok(found.filter(|&is_found| is_found || row.index.is_none() && row.is_alone))
+    Ok(match finding {
+        // An index's entry was not locked, so by now the key may be that of another row.
+        Finding::Nothing if row.index.is_some() || !row.is_alone => Finding::NeedsSnapshot,
+        finding => finding,
+    })
 }
 
 /// For a key that another transaction holds.
@@ -152,16 +168,20 @@ async fn wait_if_matching(
     at: &RowKey,
     mode: LockMode,
     candidate: &mut impl Candidate,
-) -> Result<Option<bool>> {
-    let seen = candidate.view().get_alone(at).await?;
-    if !candidate.matches(at, seen.as_ref()).await? {
-        return Ok(Some(false));
-    }
-    match candidate.view().lock_incumbent(at, mode, None).await? {
-        Some(Locked { row, .. }) if row == seen => Ok(Some(true)),
-        Some(Locked { row, .. }) => candidate.matches(at, row.as_ref()).await.map(Some),
-        None => Ok(None),
-    }
+) -> Result<Finding> {
+    let seen = match candidate.view().get_alone(at).await? {
+        Some(seen) if candidate.matches(at, &seen).await? => seen,
+        _ => return Ok(Finding::Nothing),
+    };
+    Ok(match candidate.view().lock_incumbent(at, mode, None).await? {
+        Some(Locked { row: Some(row), .. })
+            if row == seen || candidate.matches(at, &row).await? =>
+        {
+            Finding::Row(row)
+        }
+        Some(_) => Finding::Nothing,
+        None => Finding::NeedsSnapshot,
+    })
 }
 
 /// It keeps the row in the slots.
@@ -184,9 +204,9 @@ impl Candidate for InRun<'_, '_> {
         self.run.program.calls_functions
     }
 
-    async fn matches(&mut self, at: &RowKey, row: Option<&Row>) -> Result<bool> {
+    async fn matches(&mut self, at: &RowKey, row: &Row) -> Result<bool> {
         let LockOne { lock, columns, .. } = self.operator;
-        let (Some(row), of) = (row, &lock.targets[0].of) else { return Ok(false) };
+        let of = &lock.targets[0].of;
         load(of, columns.iter().copied(), row, self.run)?;
         self.run.note_key(of, &at.key);
         self.run.check(self.host, &lock.recheck).await
@@ -264,7 +284,12 @@ impl<'p> LockOne<'p> {
             Location::Nowhere => return Ok(Some(false)),
             Location::Unknown => return Ok(None),
         };
-        lock_if_matching(self.lock, row, &at, &mut InRun { operator: self, run, host }).await
+        let candidate = &mut InRun { operator: self, run, host };
+        Ok(match lock_if_matching(self.lock, row, &at, candidate).await? {
+            Finding::Row(_) => Some(true),
+            Finding::Nothing => Some(false),
+            Finding::NeedsSnapshot => None,
+        })
     }
 
     /// Comes before the ordinary way. That may follow a wait, during which another row has taken the unique key.

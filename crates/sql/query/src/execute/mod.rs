@@ -78,7 +78,6 @@ pub(crate) use self::guess::guess_habit;
 pub use self::inserter::Inserter;
 pub use self::instance::IdleRuns;
 use self::instance::{Instance, Operators};
-pub(crate) use self::lock::needed_columns;
 pub(crate) use self::lock_one::{Location, locate};
 pub(crate) use self::modify::MAX_ASSUMED_ROWS;
 pub use self::parallel::run_fragment;

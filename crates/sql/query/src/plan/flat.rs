@@ -4,7 +4,7 @@
 //! read the table's columns as their slots, so a row is its own workspace. `execute/flat.rs` runs it.
 //!
 //! **Invariant.** It asks of the transaction just what the operators would, in the same order. It has no rule of its own:
-//! locks are taken by `lock_one.rs`, and rows are written by a [`crate::TableWriter`].
+//! locks are taken by `lock_one.rs`, and rows are written by `write/`.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use tidepool_types::{Comparison, Value};
 
 use super::returned::unprojected;
 use crate::execute::MAX_ASSUMED_ROWS;
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Action, Conflict, Kind, Lock, Modify, Node, OnlyRow, Program, Scan, TableSlots};
 use crate::{Duty, Event, TableLayout};
 
@@ -51,6 +51,8 @@ pub struct Change {
     pub layout: Arc<TableLayout>,
     /// `None` deletes the row.
     pub assignments: Option<Vec<(u16, Expr)>>,
+    /// If so, only the columns that something reads have been decoded. See [`TableLayout::splice`].
+    pub may_splice: bool,
 }
 
 #[derive(Debug)]
@@ -104,7 +106,7 @@ impl Flat {
         let mut limit = None;
         let (outputs, node) = unprojected(unlimited(root, &mut limit), outputs)?;
         let node = unlimited(node, &mut limit);
-        let (work, columns) = match &node.kind {
+        let (mut work, columns) = match &node.kind {
             Kind::Modify(modify) if limit.is_none() => {
                 (Work::of_write(modify, &node.inputs[0], *calls_functions)?, columns_of(&modify.of))
             }
@@ -112,12 +114,13 @@ impl Flat {
             Kind::Unit => (Work::Nothing, Vec::new()),
             Kind::Scan(scan) => (Work::Read(Lookup::of_scan(scan)?), columns_of(&scan.of)),
             Kind::Lock(lock) => {
-                let lookup = Lookup::of_lock(node, lock)?;
+                let lookup = Lookup::of_lock(lock)?;
                 (Work::Lock(lookup, lock.clone(), None), columns_of(&lock.targets[0].of))
             }
             _ => return None,
         };
         let outputs = over(&columns, &outputs)?;
+        work.decode_only_what_is_read(&outputs);
         Some(Flat { limit, work, outputs, reads_clock: program.reads_clock() })
     }
 }
@@ -153,6 +156,19 @@ fn over<'e>(slots: &[Slot], exprs: impl IntoIterator<Item = &'e Expr>) -> Option
 }
 
 impl Work {
+    fn decode_only_what_is_read(&mut self, outputs: &[Expr]) {
+        let (lookup, change) = match self {
+            Work::Read(lookup) | Work::Lock(lookup, _, None) => (lookup, None),
+            Work::Lock(lookup, _, Some(change)) if change.may_splice => (lookup, Some(&*change)),
+            _ => return,
+        };
+        let values = change.iter().flat_map(|it| it.assignments.iter().flatten()).map(|it| &it.1);
+        let checks = change.iter().flat_map(|it| &it.layout.checks);
+        let readers = outputs.iter().chain(&lookup.conditions).chain(values).chain(checks);
+        let read = Slots::from_iter(readers.flat_map(Expr::slots));
+        lookup.columns = read.iter().map(|slot| slot.0).collect();
+    }
+
     fn of_write(modify: &Modify, input: &Node, calls_functions: bool) -> Option<Work> {
         let Modify { of, layout, action, policies, aftermath: None, .. } = modify else {
             return None;
@@ -183,8 +199,9 @@ impl Work {
             _ => None,
         };
         let Kind::Lock(lock) = &input.kind else { return None };
-        let change = Change { layout: layout.clone(), assignments };
-        Some(Work::Lock(Lookup::of_lock(input, lock)?, lock.clone(), Some(change)))
+        let may_splice = assignments.is_some() && layout.may_splice(&modify.assigned());
+        let change = Change { layout: layout.clone(), assignments, may_splice };
+        Some(Work::Lock(Lookup::of_lock(lock)?, lock.clone(), Some(change)))
     }
 }
 
@@ -212,21 +229,22 @@ impl Lookup {
         let key = over(&[], scan.only_key().filter(|_| scan.alone && scan.takes.is_none())?)?;
         let (preconditions, one_time_filters) = Default::default();
         let row = OnlyRow { index: None, key, preconditions, one_time_filters, is_alone: true };
-        Lookup::new(&scan.of, row, scan.columns.clone(), &scan.filter)
+        Lookup::new(&scan.of, row, &scan.filter)
     }
 
-    fn of_lock(node: &Node, lock: &Lock) -> Option<Lookup> {
+    fn of_lock(lock: &Lock) -> Option<Lookup> {
         let ([target], Some(row)) = (&lock.targets[..], &lock.only_row) else { return None };
         let is_plain = row.is_alone && row.one_time_filters.is_empty() && lock.redo.is_empty();
-        if !is_plain || target.wait != WaitPolicy::Wait || row.key.iter().any(|it| it.reads(|_| true))
+        if !is_plain
+            || target.wait != WaitPolicy::Wait
+            || row.key.iter().any(|it| it.reads(|_| true))
         {
             return None;
         }
-        let columns = crate::execute::needed_columns(node, lock, &target.of);
-        Lookup::new(&target.of, row.clone(), columns, &lock.recheck)
+        Lookup::new(&target.of, row.clone(), &lock.recheck)
     }
 
-    fn new(of: &TableSlots, row: OnlyRow, columns: Vec<usize>, tests: &[Expr]) -> Option<Lookup> {
+    fn new(of: &TableSlots, row: OnlyRow, tests: &[Expr]) -> Option<Lookup> {
         let is_key = |test: &Expr| {
             of.table.key_columns().iter().zip(&row.key).any(|(&position, part)| {
                 let column = Expr::Slot(of.column(position));
@@ -235,6 +253,7 @@ impl Lookup {
         };
         let tests = tests.iter().filter(|test| row.index.is_some() || !is_key(test));
         let conditions = over(&columns_of(of), tests).filter(|_| of.partitions.is_none())?;
+        let columns = (0..of.table.columns.len()).collect();
         Some(Lookup { table: of.table.clone(), row, columns, conditions })
     }
 }

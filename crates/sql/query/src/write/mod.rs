@@ -14,6 +14,7 @@ mod proof;
 mod recomputer;
 mod reverse;
 mod routing;
+mod splice;
 mod triggers;
 mod writer;
 

@@ -177,7 +177,8 @@ impl Connection {
             Vec::from_iter(row.iter().map(show))
         };
         // As a session does.
-        if plan.has_one_row_at_most() || plan.columns().is_none() && Shortcut::FlatPrograms.is_on() {
+        if plan.has_one_row_at_most() || plan.columns().is_none() && Shortcut::FlatPrograms.is_on()
+        {
             let mut row = Vec::new();
             let count = plan.run_for_first_row(self, &values, u64::MAX, &mut row).await?;
             let rows = (count > 0 && plan.columns().is_some()).then(|| show(&row, &self.context));

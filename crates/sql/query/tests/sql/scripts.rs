@@ -60,10 +60,16 @@ fn statements_by_key_take_every_step_of_a_flat_program() {
     let marks = Marks::start();
     check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts/keys.sql"));
     let steps = ["computes", "reads", "locks", "updates", "deletes", "inserts"];
-    for step in steps.into_iter().chain(["meets_a_conflict", "declines", "needs_a_snapshot"]) {
+    for step in steps.into_iter().chain([
+        "meets_a_conflict",
+        "decodes_the_rest",
+        "declines",
+        "needs_a_snapshot",
+    ]) {
         let count = marks.count(&format!("flat_program_{step}"));
         assert!(count > 0 || !cfg!(debug_assertions), "none {step}");
     }
+    assert!(marks.count("update_is_spliced") > 0 || !cfg!(debug_assertions));
 }
 
 fn run(script: &str) -> String {

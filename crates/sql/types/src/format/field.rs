@@ -133,7 +133,10 @@ impl Value {
     /// Fails unless `field`, which this value has written, can be read again. Those of the larger
     /// kinds are read by parsers, whose limits a computed value may have passed.
     pub fn check_readable(&self, field: Field<'_>, of: &Type) -> Result<()> {
-        if self.may_be_parsed() && matches!(field, Field::Bytes(_)) && Value::from_field(field, of).is_err() {
+        if self.may_be_parsed()
+            && matches!(field, Field::Bytes(_))
+            && Value::from_field(field, of).is_err()
+        {
             crate::check_interrupt()?;
             bail!(PROGRAM_LIMIT_EXCEEDED, "this value of type {of} is too large to be stored");
         }

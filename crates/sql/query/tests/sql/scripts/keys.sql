@@ -123,3 +123,29 @@ DELETE 0
 b> DELETE FROM account WHERE id = 3
 ERROR 40001: could not serialize access due to concurrent update
 b> ROLLBACK
+
+-- An update copies the columns that stay, in rows from before and after a change of the table.
+> CREATE TABLE wide (id int PRIMARY KEY, gone text, low int, high int NOT NULL, note text, CHECK (low < high))
+> INSERT INTO wide VALUES (1, 'x', 1, 5, repeat('n', 200)), (2, 'y', NULL, 5, NULL)
+INSERT 2
+> ALTER TABLE wide DROP gone
+> UPDATE wide SET high = high * 100000 WHERE id = 1 RETURNING low, length(note)
+1 | 200
+UPDATE 1
+> UPDATE wide SET high = 1 WHERE id = 2 RETURNING *
+2 | NULL | 1 | NULL
+UPDATE 1
+> UPDATE wide SET high = 1 WHERE id = 1
+ERROR 23514: new row for relation "wide" violates check constraint "wide_check"
+> UPDATE wide SET high = low WHERE id = 2
+ERROR 23502: null value in column "high" of relation "wide" violates not-null constraint
+> ALTER TABLE wide ADD since int DEFAULT 7, ADD tags int[]
+> UPDATE wide SET low = 0 WHERE id = 1
+UPDATE 1
+> UPDATE wide SET note = 'short', low = high / 2 WHERE id = 1
+UPDATE 1
+> UPDATE wide SET tags = ARRAY[since] WHERE id = 1
+UPDATE 1
+> SELECT * FROM wide ORDER BY id
+1 | 250000 | 500000 | short | 7 | {7}
+2 | NULL | 1 | NULL | 7 | NULL
