@@ -40,7 +40,7 @@ const STATEMENTS: &[&str] = &[
     "INSERT INTO a VALUES ($1, $2::int * 7.77, 0, $2)",
     "INSERT INTO a VALUES ($1, 1, 0, $2) ON CONFLICT (code) DO NOTHING RETURNING *",
     "INSERT INTO b VALUES ($1, $2) RETURNING note, 1 / line",
-    "INSERT INTO b VALUES ($1, 1, 'x'), ($2, 6 / $2::int, DEFAULT)",
+    "INSERT INTO b VALUES ($1, 1, 'x'), ($2, (6 + 0 * random())::int / $2::int, DEFAULT)",
     "INSERT INTO c VALUES ($1, 9, $2, 1.25), ($1 + 3, 5, NULL, NULL)",
     "UPDATE a SET sum = sum * 9 - $2::int WHERE id = $1 RETURNING twice",
     "UPDATE a SET sum = 3, version = version + 1 WHERE id = $1 AND version % 3 = $2",
@@ -113,10 +113,12 @@ fn queue_request(client: &mut RawClient, random: &mut SmallRng) -> String {
     story
 }
 
-/// A statement that fails may or may not have described its rows first.
+/// PostgreSQL meets some errors as it binds, and so before it has described the rows.
 fn answers(client: &mut RawClient) -> Vec<String> {
     let mut all = crate::mirror::answers(client, 1);
-    if let Some(at) = all.windows(2).position(|it| it[0] == "T" && it[1].starts_with("ERROR")) {
+    let is_prelude =
+        |it: &[String]| matches!(&*it[0], "2" | "n" | "T") && it[1].starts_with("ERROR");
+    while let Some(at) = all.windows(2).position(is_prelude) {
         all.remove(at);
     }
     all
