@@ -12,11 +12,13 @@ use tidepool_catalog::FeedKey;
 use tidepool_feed::LoggedChange;
 use tidepool_node::{LoggedWrite, LoggedWrites};
 
-use crate::{Operator, ServerError, StoreLinks};
+use crate::{Operator, ServerError, StoreLinks, side_by_side};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A smaller entry is not worth decoding twice.
 const LEAST_THINNED_BYTES: usize = 128 << 10;
+/// Less is not worth a thread.
+const BYTES_PER_SHARE: usize = 4 << 20;
 
 /// Entries of all logs, in no order.
 pub struct Logs {
@@ -77,12 +79,45 @@ impl Logs {
 
     /// All writes in order, but for those in which the change feed and the spool store this very stream.
     pub fn merge(self) -> Result<Vec<LoggedChange>, ServerError> {
+        let (mut shares, mut bytes) = (vec![Vec::new()], 0);
+        for entry in self.entries {
+            if bytes >= BYTES_PER_SHARE {
+                shares.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += entry.len();
+            shares.last_mut().expect("one has been begun").push(entry);
+        }
+        let decoded = side_by_side(shares, |share| Decoded::of(share, self.after, self.through));
+        let mut decoded = decoded.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut commits = Vec::new();
+        for (share, it) in decoded.iter_mut().enumerate() {
+            commits.extend(it.commits.drain(..).map(|(timestamp, own)| (timestamp, share, own)));
+        }
+        commits.sort_by_key(|commit| commit.0);
+        let mut merged = Vec::with_capacity(decoded.iter().map(|it| it.writes.len()).sum());
+        for (_, share, own) in commits {
+            merged.extend(decoded[share].writes[own].iter_mut().filter_map(Option::take));
+        }
+        Ok(merged)
+    }
+}
+
+/// One thread's share of the entries.
+struct Decoded {
+    writes: Vec<Option<LoggedChange>>,
+    /// Each with the place of its writes.
+    commits: Vec<(Timestamp, std::ops::Range<usize>)>,
+}
+
+impl Decoded {
+    fn of(entries: Vec<Bytes>, after: Timestamp, through: Timestamp) -> Result<Self, ServerError> {
         let mut commits: Vec<(Timestamp, std::ops::Range<usize>)> = Vec::new();
-        let mut writes = Vec::with_capacity(self.size_bytes() / 48);
-        for write in self.entries.into_iter().flat_map(LoggedWrites::of) {
+        let mut writes = Vec::with_capacity(entries.iter().map(Bytes::len).sum::<usize>() / 48);
+        for write in entries.into_iter().flat_map(LoggedWrites::of) {
             let LoggedWrite { timestamp, row, change, .. } =
                 write.map_err(|_| ServerError::Refused("a log is from another release".into()))?;
-            if self.after < timestamp && timestamp <= self.through {
+            if after < timestamp && timestamp <= through {
                 match commits.last_mut() {
                     Some((last, own)) if *last == timestamp => own.end += 1,
                     _ => commits.push((timestamp, writes.len()..writes.len() + 1)),
@@ -92,12 +127,7 @@ impl Logs {
         }
         commits
             .retain(|(_, own)| !writes[own.start].as_ref().is_some_and(|first| is_copy(&first.1)));
-        commits.sort_by_key(|commit| commit.0);
-        let mut merged = Vec::with_capacity(writes.len());
-        merged.extend(
-            commits.into_iter().flat_map(|commit| commit.1).filter_map(|at| writes[at].take()),
-        );
-        Ok(merged)
+        Ok(Decoded { writes, commits })
     }
 }
 

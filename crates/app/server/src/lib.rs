@@ -24,6 +24,7 @@ mod process;
 mod progress;
 mod roster;
 mod routes;
+mod side_by_side;
 mod spool;
 mod status;
 mod store;
@@ -50,6 +51,7 @@ pub use options::{
 };
 pub use process::{StopSignals, reserve_descriptors};
 pub use progress::progress_bar;
+pub use side_by_side::side_by_side;
 pub use spool::{Amendment, Cursor, Sighting, Spool, Terms, Tick, take_sightings};
 pub use status::{
     ClusterStatus, Health, Milestone, NodeStatus, Reached, StoreStatus, cluster_status,

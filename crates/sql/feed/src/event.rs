@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashSet;
 use tidepool_base::{Edit, Row};
 use tidepool_catalog::FeedEvent;
 use tidepool_txn::intent::Step;
@@ -16,19 +17,38 @@ pub(crate) struct Event {
     body: FeedEvent,
 }
 
+/// The descriptions of tables, which nearly every block repeats.
+#[derive(Default)]
+pub(crate) struct Descriptions(FxHashSet<Arc<[u8]>>);
+
+impl Descriptions {
+    fn keep(&mut self, description: &[u8]) -> Arc<[u8]> {
+        self.0.get(description).cloned().unwrap_or_else(|| {
+            let new = Arc::<[u8]>::from(description);
+            self.0.insert(new.clone());
+            new
+        })
+    }
+}
+
 impl Event {
-    /// In order.
-    pub fn all_in(block: &[u8]) -> Result<Vec<Event>> {
-        let decode = |RecordedEvent { step, subject, body, incremented }| {
-            let body = postcard::from_bytes(&body).map_err(|_| damaged())?;
-            let event = Event { step, table: subject, body };
-            match incremented {
-                Some(row) => event.resolved(Some(&row)),
-                None => Ok(event),
-            }
-        };
-        let recorded = EventBlock::from_row(block).and_then(|block| block.events());
-        recorded.ok_or_else(damaged)?.into_iter().map(decode).collect()
+    /// Adds those of a block, in order.
+    pub fn decode(block: &[u8], tables: &mut Descriptions, events: &mut Vec<Event>) -> Result<()> {
+        let decode =
+            |RecordedEvent { step, subject, body, incremented }: RecordedEvent<&[u8], &[u8]>| {
+                let body = postcard::from_bytes(body).map_err(|_| damaged())?;
+                let event = Event { step, table: subject, body };
+                if incremented.is_some() { event.resolved(incremented) } else { Ok(event) }
+            };
+        let (block, mut outcome) = (EventBlock::from_row(block).ok_or_else(damaged)?, Ok(()));
+        let visited = block.visit(
+            |table| tables.keep(table),
+            |recorded| match decode(recorded) {
+                Ok(event) => events.push(event),
+                Err(error) => outcome = Err(error),
+            },
+        );
+        visited.ok_or_else(damaged).and(outcome)
     }
 
     /// For an increment: the row that it must be told, as that was just before its commit.
@@ -37,7 +57,7 @@ impl Event {
     }
 
     /// Makes an update of an increment.
-    pub fn resolved(&self, found: Option<&Row>) -> Result<Event> {
+    pub fn resolved(&self, found: Option<&[u8]>) -> Result<Event> {
         let FeedEvent::Increment { old, new, .. } = &self.body else { return Err(damaged()) };
         let old = old.as_ref().map(|old| edited(found, old)).transpose()?;
         let body = FeedEvent::Update { old, new: edited(found, new)? };
@@ -69,7 +89,7 @@ impl Event {
     }
 }
 
-pub(crate) fn edited(old: Option<&Row>, edits: &[Edit]) -> Result<Row> {
+pub(crate) fn edited(old: Option<&[u8]>, edits: &[Edit]) -> Result<Row> {
     old.and_then(|old| Edit::apply_all(edits, old))
         .ok_or_else(|| sql_error!(DATA_CORRUPTED, "a log adds to what is no number"))
 }

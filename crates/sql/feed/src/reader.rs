@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use tidepool_base::{KeyRange, Row, TreeId};
 use tidepool_catalog::{Errand, FeedKey, FeedRow, FeedState};
-use tidepool_txn::RowKey;
 use tidepool_txn::panics::contain;
+use tidepool_txn::{EngineError, RowKey};
 use tidepool_types::{Result, SqlError, bail};
 
 use crate::decode::{Decoder, Need, with_room_for_filters};
@@ -13,7 +13,8 @@ use crate::record::{Chunk, damaged};
 use crate::segments::{Segment, read_all};
 use crate::{HeldSlot, Lsn, Messages, ON_DECODING_THREAD, Options, Presentation, Slot};
 
-const CHUNKS_AT_ONCE: u32 = 8;
+/// Or fewer, if they are large.
+const CHUNKS_AT_ONCE: u32 = 64;
 const BLOCKS_AT_ONCE: usize = 32;
 
 /// A place among the chunks.
@@ -60,7 +61,8 @@ impl Chunks {
         loop {
             let errand = Errand::begin(&slot.engine)?;
             let keys = vec![FeedState::key(), Slot::key(slot.name()), Segment::key(self.segment)];
-            let rows = errand.read_all(keys, errand.snapshot().await?).await?;
+            let snapshot = errand.snapshot().await?;
+            let rows = errand.read_all(keys, snapshot).await?;
             let Ok([state, Some(own), segment]) = <[_; 3]>::try_from(rows) else {
                 return slot.read().await.and(Err(damaged()));
             };
@@ -78,10 +80,12 @@ impl Chunks {
             };
             if self.next < segment.chunks || segment.end == end {
                 let numbers = self.next..segment.chunks.min(self.next + CHUNKS_AT_ONCE);
-                let rows =
-                    read_rows(slot, numbers.clone().map(|it| segment.chunk_key(it)).collect())
-                        .await?;
-                self.next = numbers.end;
+                if numbers.is_empty() {
+                    return Ok(Vec::new());
+                }
+                let keys = numbers.map(|it| segment.chunk_key(it)).collect();
+                let rows = all_found(slot, errand.read_some(keys, snapshot).await).await?;
+                self.next += rows.len() as u32;
                 return Ok(rows);
             }
             *self = Chunks { segment: segment.end, next: 0 };
@@ -121,7 +125,14 @@ async fn read_rows(slot: &HeldSlot, keys: Vec<RowKey>) -> Result<Vec<Row>> {
         return Ok(Vec::new());
     }
     let errand = Errand::begin(&slot.engine)?;
-    match errand.read_all(keys, errand.snapshot().await?).await {
+    all_found(slot, errand.read_all(keys, errand.snapshot().await?).await).await
+}
+
+async fn all_found(
+    slot: &HeldSlot,
+    rows: std::result::Result<Vec<Option<Row>>, EngineError>,
+) -> Result<Vec<Row>> {
+    match rows {
         Ok(rows) => rows.into_iter().map(|row| row.ok_or_else(damaged)).collect(),
         // The tree goes when the slot is invalidated, which is the better thing to tell.
         Err(error) => slot.read().await.and(Err(error.into())),
@@ -142,12 +153,16 @@ async fn read_blocks(slot: &HeldSlot, tree: TreeId, range: KeyRange) -> Result<V
     }
 }
 
+enum Work {
+    Paused(Box<Decoder>, Need),
+    Running(blocking::Task<Result<(Box<Decoder>, Messages, Need)>>),
+}
+
 pub struct Reader {
     slot: Rc<HeldSlot>,
     chunks: Chunks,
-    /// Away while another thread runs it.
-    decoder: Option<Box<Decoder>>,
-    need: Need,
+    /// `None` only within a call.
+    work: Option<Work>,
     position: Lsn,
     last_commit_time: i64,
 }
@@ -162,8 +177,9 @@ impl Reader {
     ) -> Result<Reader> {
         let position = slot.read().await?.confirmed.max(start);
         let chunks = Chunks::seek(&slot, position).await?;
-        let decoder = Some(Box::new(Decoder::new(position, options, presentation)));
-        Ok(Reader { slot, chunks, decoder, need: Need::Chunks, position, last_commit_time: 0 })
+        let decoder = Box::new(Decoder::new(position, options, presentation));
+        let work = Some(Work::Paused(decoder, Need::Chunks));
+        Ok(Reader { slot, chunks, work, position, last_commit_time: 0 })
     }
 
     /// Every transaction that commits before this has been returned.
@@ -178,29 +194,51 @@ impl Reader {
 
     /// `None` at the end of the stream, or at a limit of the options. Don't call it again after it was cut short.
     pub async fn next(&mut self) -> Result<Option<Messages>> {
-        let rows = match &self.need {
-            Need::Chunks => match self.chunks.fetch(&self.slot).await? {
-                rows if rows.is_empty() => return Ok(None),
-                rows => rows,
+        let decoding = match self.work.take().expect("the last call has finished") {
+            Work::Running(decoding) => decoding,
+            Work::Paused(decoder, need) => match self.fetch(&need).await? {
+                Some(rows) => decode_aside(decoder, rows),
+                None => {
+                    self.work = Some(Work::Paused(decoder, need));
+                    return Ok(None);
+                }
             },
-            Need::Rows(keys) => read_rows(&self.slot, keys.clone()).await?,
-            Need::Blocks(tree, range) => read_blocks(&self.slot, *tree, range.clone()).await?,
-            Need::Room => Vec::new(),
-            Need::Nothing => return Ok(None),
         };
-        let mut decoder = self.decoder.take().expect("the last call has finished");
-        let decoding = blocking::unblock(move || {
-            thread_local!(static PREPARED: () = ON_DECODING_THREAD.get().map_or((), |prepare| prepare()));
-            let run = || with_room_for_filters(|| decoder.run(rows));
-            PREPARED.with(|()| contain(run)).map(|outcome| (decoder, outcome))
+        let (decoder, messages, need) = decoding.await?;
+        (self.position, self.last_commit_time) = (decoder.finished(), decoder.last_commit_time);
+        self.work = Some(match need {
+            // The next are decoded while these are sent.
+            Need::Room => Work::Running(decode_aside(decoder, Vec::new())),
+            need => Work::Paused(decoder, need),
         });
-        let (decoder, outcome) =
-            decoding.await.map_err(|_| SqlError::internal("decoding a change has failed"))?;
-        let (messages, need) = outcome?;
-        self.last_commit_time = decoder.last_commit_time;
-        (self.position, self.need, self.decoder) = (decoder.finished(), need, Some(decoder));
         Ok(Some(messages))
     }
+
+    /// `None` if there is nothing to decode.
+    async fn fetch(&mut self, need: &Need) -> Result<Option<Vec<Row>>> {
+        Ok(match need {
+            Need::Chunks => Some(self.chunks.fetch(&self.slot).await?).filter(|it| !it.is_empty()),
+            Need::Rows(keys) => Some(read_rows(&self.slot, keys.clone()).await?),
+            Need::Blocks(tree, range) => Some(read_blocks(&self.slot, *tree, range.clone()).await?),
+            Need::Room => Some(Vec::new()),
+            Need::Nothing => None,
+        })
+    }
+}
+
+/// It begins at once.
+fn decode_aside(
+    mut decoder: Box<Decoder>,
+    rows: Vec<Row>,
+) -> blocking::Task<Result<(Box<Decoder>, Messages, Need)>> {
+    blocking::unblock(move || {
+        thread_local!(static PREPARED: () = ON_DECODING_THREAD.get().map_or((), |prepare| prepare()));
+        let run = || with_room_for_filters(|| decoder.run(rows));
+        let outcome = PREPARED.with(|()| contain(run));
+        let (messages, need) =
+            outcome.map_err(|_| SqlError::internal("decoding a change has failed"))??;
+        Ok((decoder, messages, need))
+    })
 }
 
 #[cfg(test)]

@@ -32,13 +32,13 @@ const FASTEST_COMPRESSION: i32 = 1;
 const WIDEST_UNLOGGED_BYTES: u32 = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct RecordedEvent {
+pub struct RecordedEvent<Body = Vec<u8>, Found = Row> {
     pub step: Step,
     /// What many events have in common. A block has it once.
     pub subject: Option<Arc<[u8]>>,
-    pub body: Vec<u8>,
+    pub body: Body,
     /// For an increment whose row the transaction has locked since: the row that it was added to.
-    pub incremented: Option<Row>,
+    pub incremented: Option<Found>,
 }
 
 impl RecordedEvent {
@@ -243,12 +243,16 @@ impl<'a> EventBlock<'a> {
         Some(EventBlock { length, event_bytes, is_compressed, contents })
     }
 
-    /// In order. `None` if it is damaged.
-    pub fn events(&self) -> Option<Vec<RecordedEvent>> {
+    /// Shows each event in order, or returns `None` if it is damaged. `keep` is asked once for each subject.
+    pub fn visit(
+        &self,
+        mut keep: impl FnMut(&[u8]) -> Arc<[u8]>,
+        mut visit: impl FnMut(RecordedEvent<&[u8], &[u8]>),
+    ) -> Option<()> {
         let unpacked =
             self.is_compressed.then(|| zstd::decode_all(self.contents)).transpose().ok()?;
         let mut fields = Fields::of(unpacked.as_deref().unwrap_or(self.contents));
-        let (mut events, mut subjects) = (Vec::new(), Vec::<Arc<[u8]>>::new());
+        let mut subjects = SmallVec::<[Arc<[u8]>; 4]>::new();
         while let Some(first) = fields.next() {
             let (Field::Integer(step), subject, Field::Bytes(body), row) =
                 (first, fields.next()?, fields.next()?, fields.next()?)
@@ -257,20 +261,15 @@ impl<'a> EventBlock<'a> {
             };
             let subject = match subject {
                 Field::Bytes(new) => {
-                    subjects.push(new.into());
+                    subjects.push(keep(new));
                     subjects.last().cloned()
                 }
                 Field::Integer(number) => Some(subjects.get(number as usize)?.clone()),
                 _ => None,
             };
-            let incremented = if let Field::Bytes(row) = row { Some(row.into()) } else { None };
-            events.push(RecordedEvent {
-                step: step as Step,
-                subject,
-                body: body.into(),
-                incremented,
-            });
+            let incremented = if let Field::Bytes(row) = row { Some(row) } else { None };
+            visit(RecordedEvent { step: step as Step, subject, body, incremented });
         }
-        Some(events)
+        Some(())
     }
 }

@@ -24,21 +24,15 @@ pub type LoggedChange = (Timestamp, RowKey, Change);
 
 /// What the capture asks of the nodes. An error that carries an [`tidepool_txn::EngineError`] keeps its meaning.
 pub trait Cluster {
-    /// A timestamp at or above `after`, and all committed writes in between, in order.
-    fn commits_after(
-        &self,
-        after: Timestamp,
-    ) -> impl Future<Output = Result<(Timestamp, Vec<LoggedChange>)>>;
-
-    /// The rows at the first of these keys: at least one, and as many as are not too large.
+    /// The rows at the first of these keys: at least one, and as many as are not too large. It asks at once, not when it is awaited.
     fn read(
         &self,
         keys: &[&RowKey],
         snapshot: Timestamp,
-    ) -> impl Future<Output = Result<Vec<Option<Row>>>>;
+    ) -> impl Future<Output = Result<Vec<Option<Row>>>> + use<Self>;
 
-    /// Has some node call [`Parcel::commit`].
-    fn commit(&self, parcel: Parcel) -> impl Future<Output = Result<bool>>;
+    /// Has some node call [`Parcel::commit`], once all earlier parcels have been committed. It need not wait for that.
+    fn commit(&self, parcel: Parcel) -> impl Future<Output = Result<()>>;
 
     fn new_tree(&self) -> Result<TreeId>;
 
@@ -54,6 +48,11 @@ pub struct Parcel {
 }
 
 impl Parcel {
+    /// What it leaves.
+    pub fn state(&self) -> &FeedState {
+        &self.state
+    }
+
     /// Returns false, and does nothing, unless it directly follows the stored state.
     pub async fn commit(self, engine: &Rc<dyn Engine>) -> Result<bool> {
         let errand = Errand::begin(engine)?;
@@ -110,7 +109,7 @@ impl Capture {
         }))
     }
 
-    /// As it was last stored.
+    /// That of its last parcel.
     pub fn state(&self) -> &FeedState {
         &self.output.state
     }
@@ -123,16 +122,19 @@ impl Capture {
         self.has_recording_begun && (!was_prepared || last.tree == TreeId::EVENTS)
     }
 
-    /// Adds the commits since the last step to the stream.
-    pub async fn step(&mut self, cluster: &impl Cluster) -> Result<()> {
-        let after = self.state().through.expect("it has been started");
-        let (through, writes) = cluster.commits_after(after).await?;
-        let mut rest = &writes[..];
+    /// Adds to the stream all committed writes from its last step up to `through`. They are in order.
+    pub async fn step(
+        &mut self,
+        cluster: &impl Cluster,
+        through: Timestamp,
+        writes: &[LoggedChange],
+    ) -> Result<()> {
+        let mut rest = writes;
         while let Some(first) = commits_in(rest).next() {
             let is_mark = |write: &LoggedChange| FeedKey::Recording.has(&write.1);
             self.has_recording_begun |= is_mark(&first[0]);
             let taken = if self.is_recorded(first) {
-                self.take_window(cluster, rest).await?
+                self.take_recorded(cluster, rest).await?
             } else if self.has_recording_begun {
                 self.take_unrecorded(cluster, first).await?
             } else {
@@ -145,10 +147,7 @@ impl Capture {
                 self.output.store(cluster, last).await?;
             }
         }
-        if through > after {
-            self.output.store(cluster, through).await?;
-        }
-        Ok(())
+        self.output.store(cluster, through).await
     }
 }
 

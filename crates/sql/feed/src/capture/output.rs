@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tidepool_base::{Change, Field, Row, Timestamp, TreeId};
 use tidepool_catalog::{FeedRow, FeedState};
 use tidepool_txn::intent::{Intent, Step, Undone, WriterId};
-use tidepool_txn::{EngineError, EventBlock, RowKey};
+use tidepool_txn::{EventBlock, RowKey};
 use tidepool_types::Result;
 
 use super::{Cluster, LoggedChange, MOST_UNSTORED_BYTES, Parcel};
@@ -24,7 +24,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 const SPILLED_CHUNK_BYTES: usize = 64 << 10;
 /// Of positions. The stores remember every tree that was dropped, so segments are not to be small.
 const SEGMENT_WIDTH: u64 = 256 << 20;
-const PARCEL_BYTES: usize = 1 << 20;
+/// Parcels go one by one, and each takes four round trips.
+const PARCEL_BYTES: usize = 4 << 20;
 
 pub(super) struct Output {
     pub state: FeedState,
@@ -304,12 +305,8 @@ impl Output {
         changes: BTreeMap<RowKey, Change>,
     ) -> Result<()> {
         state.revision += 1;
-        if !cluster
-            .commit(Parcel { state: state.clone(), changes: changes.into_iter().collect() })
-            .await?
-        {
-            return Err(EngineError::ConcurrentUpdate.into());
-        }
+        let changes = changes.into_iter().collect();
+        cluster.commit(Parcel { state: state.clone(), changes }).await?;
         self.state = state;
         Ok(())
     }

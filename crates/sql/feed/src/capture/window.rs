@@ -1,11 +1,14 @@
 //! Turning a *window* of commits into records: as many as one reading of their incremented rows serves.
 //!
 //! Each such row is read once, as of just before the first commit, and the writes are then made to that copy in turn.
+//! The next windows' rows are on their way meanwhile.
+//!
 //! A commit whose rows don't fit in memory is gone through twice: for its width, which comes first in the stream, and for its records.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidepool_base::{Change, Row, Timestamp, TreeId, is_intent};
 use tidepool_catalog::OBJECTS;
 use tidepool_txn::intent::{Step, Undone};
@@ -13,11 +16,13 @@ use tidepool_txn::{EventBlock, RowKey};
 use tidepool_types::Result;
 
 use super::{Capture, Cluster, LoggedChange, MOST_UNSTORED_BYTES, commits_in};
-use crate::event::{Event, edited};
+use crate::event::{Descriptions, Event, edited};
 use crate::record::Record;
 
 const MOST_EVENTS: usize = 1 << 15;
 const MOST_BYTES: usize = 16 << 20;
+/// Busy shards take longer to answer than one window takes to work through.
+const WINDOWS_AT_ONCE: usize = 3;
 
 struct Commit<'a> {
     writes: &'a [LoggedChange],
@@ -33,44 +38,34 @@ struct Copies<'a> {
 }
 
 impl Capture {
-    /// Takes in the first of these commits, and returns how many writes they have.
-    pub(super) async fn take_window(
+    /// Takes in those of the first commits that are recorded, and returns how many writes they have.
+    pub(super) async fn take_recorded(
         &mut self,
         cluster: &impl Cluster,
-        rest: &[LoggedChange],
+        writes: &[LoggedChange],
     ) -> Result<usize> {
-        let (mut commits, mut copies, mut taken) =
-            (self.first_window(rest)?.into_iter(), Copies::default(), 0);
-        while let Some(mut commit) = commits.next() {
-            let width = copies.measure(cluster, &mut commit, commits.as_slice()).await?;
-            self.take_commit(cluster, &commit, width, &mut copies).await?;
-            copies.pass(&commit)?;
-            taken += commit.writes.len();
-            if self.output.unstored_bytes() > MOST_UNSTORED_BYTES {
-                break;
+        let count = commits_in(writes).take_while(|it| self.is_recorded(it)).map(<[_]>::len).sum();
+        let (mut rest, mut windows) = (&writes[..count], VecDeque::new());
+        loop {
+            while windows.len() < WINDOWS_AT_ONCE && !rest.is_empty() {
+                let before = rest[0].0.previous();
+                let commits = first_window(&mut rest)?;
+                let events = &mut commits.iter().flat_map(|it| &it.events);
+                let reading = Copies::default().ask(cluster, events, before);
+                windows.push_back((commits, reading));
+            }
+            let Some((commits, reading)) = windows.pop_front() else { return Ok(count) };
+            let (mut commits, mut copies) = (commits.into_iter(), Copies::default());
+            copies.keep(reading.await?);
+            while let Some(mut commit) = commits.next() {
+                let width = copies.measure(cluster, &mut commit, commits.as_slice()).await?;
+                self.take_commit(cluster, &commit, width, &mut copies).await?;
+                copies.pass(&commit)?;
+                if self.output.unstored_bytes() > MOST_UNSTORED_BYTES {
+                    self.output.store(cluster, commit.writes[0].0).await?;
+                }
             }
         }
-        Ok(taken)
-    }
-
-    fn first_window<'a>(&self, rest: &'a [LoggedChange]) -> Result<Vec<Commit<'a>>> {
-        let (mut commits, mut count, mut bytes) = (Vec::new(), 0, 0);
-        for writes in commits_in(rest).take_while(|commit| self.is_recorded(commit)) {
-            let mut events = Vec::new();
-            for (_, block) in blocks_in(writes).filter(|it| EventBlock::spilled_at(it.0).is_none())
-            {
-                events.extend(Event::all_in(block)?);
-                bytes += EventBlock::from_row(block).map_or(0, |block| block.length);
-            }
-            count += events.len().max(1);
-            commits.push(Commit { writes, events });
-            // One that changes definitions, or makes intents count, changes rows in a way that its writes don't show.
-            let is_last = writes.iter().any(|it| [OBJECTS, TreeId::OUTCOMES].contains(&it.1.tree));
-            if is_last || count >= MOST_EVENTS || bytes >= MOST_BYTES {
-                break;
-            }
-        }
-        Ok(commits)
     }
 
     async fn take_commit(
@@ -125,6 +120,28 @@ impl Capture {
     }
 }
 
+/// Takes it off `rest`.
+fn first_window<'a>(rest: &mut &'a [LoggedChange]) -> Result<Vec<Commit<'a>>> {
+    let (mut commits, mut count, mut bytes) = (Vec::new(), 0, 0);
+    let mut tables = Descriptions::default();
+    for writes in commits_in(rest) {
+        let mut events = Vec::new();
+        for (_, block) in blocks_in(writes).filter(|it| EventBlock::spilled_at(it.0).is_none()) {
+            Event::decode(block, &mut tables, &mut events)?;
+            bytes += EventBlock::from_row(block).map_or(0, |block| block.length);
+        }
+        count += events.len().max(1);
+        commits.push(Commit { writes, events });
+        *rest = &rest[writes.len()..];
+        // One that changes definitions, or makes intents count, changes rows in a way that its writes don't show.
+        let is_last = writes.iter().any(|it| [OBJECTS, TreeId::OUTCOMES].contains(&it.1.tree));
+        if is_last || count >= MOST_EVENTS || bytes >= MOST_BYTES {
+            break;
+        }
+    }
+    Ok(commits)
+}
+
 /// With their keys.
 fn blocks_in(writes: &[LoggedChange]) -> impl Iterator<Item = (&[u8], &Row)> {
     writes.iter().filter_map(|(_, at, change)| match change {
@@ -162,10 +179,14 @@ impl<'a> Copies<'a> {
     ) -> Result<Option<Event>> {
         let Some(at) = commit.events[number].awaited_row() else { return Ok(None) };
         if !self.rows.contains_key(at) {
-            let rest = commit.events[number..].iter().chain(later.iter().flat_map(|it| &it.events));
-            self.read(cluster, rest.take(MOST_EVENTS), commit.writes[0].0.previous()).await?;
+            let later = later.iter().flat_map(|it| &it.events);
+            let rest = &mut commit.events[number..].iter().chain(later);
+            if self.read_bytes > MOST_BYTES {
+                *self = Copies::default();
+            }
+            self.keep(self.ask(cluster, rest, commit.writes[0].0.previous()).await?);
         }
-        commit.events[number].resolved(self.rows[at].as_deref()).map(Some)
+        commit.events[number].resolved(self.rows[at].as_deref().map(|row| &row[..])).map(Some)
     }
 
     fn pass(&mut self, commit: &Commit<'a>) -> Result<()> {
@@ -175,30 +196,35 @@ impl<'a> Copies<'a> {
                 Change::Put(new) if is_intent(new) => {}
                 Change::Put(new) => *row = Some(Cow::Borrowed(new)),
                 Change::Delete => *row = None,
-                Change::Edit(edits) => *row = Some(Cow::Owned(edited(row.as_deref(), edits)?)),
+                Change::Edit(edits) => {
+                    *row = Some(Cow::Owned(edited(row.as_deref().map(|row| &row[..]), edits)?))
+                }
             }
         }
         Ok(())
     }
 
-    /// Reads the rows of the first events, or at least of one.
-    async fn read(
-        &mut self,
-        cluster: &impl Cluster,
-        events: impl Iterator<Item = &Event>,
+    /// Asks for the rows that it lacks of the first events, or at least of one.
+    fn ask<C: Cluster>(
+        &self,
+        cluster: &C,
+        events: &mut dyn Iterator<Item = &Event>,
         snapshot: Timestamp,
-    ) -> Result<()> {
-        if self.read_bytes > MOST_BYTES {
-            *self = Copies::default();
-        }
-        let mut asked = rustc_hash::FxHashSet::default();
-        let is_new = |at: &&RowKey| !self.rows.contains_key(*at);
-        let keys = events.filter_map(Event::awaited_row).filter(is_new);
-        let keys = Vec::from_iter(keys.filter(|at| asked.insert(*at)));
-        for (&at, row) in keys.iter().zip(cluster.read(&keys, snapshot).await?) {
+    ) -> impl Future<Output = Result<Vec<(RowKey, Option<Row>)>>> + use<C> {
+        let mut asked = FxHashSet::default();
+        let keys = events.take(MOST_EVENTS).filter_map(Event::awaited_row);
+        let keys =
+            Vec::from_iter(keys.filter(|at| !self.rows.contains_key(*at) && asked.insert(*at)));
+        let reading = cluster.read(&keys, snapshot);
+        let keys = Vec::from_iter(keys.into_iter().cloned());
+        async { Ok(keys.into_iter().zip(reading.await?).collect()) }
+    }
+
+    fn keep(&mut self, rows: Vec<(RowKey, Option<Row>)>) {
+        self.rows.reserve(rows.len());
+        for (at, row) in rows {
             self.read_bytes += row.as_ref().map_or(0, |row| row.len());
-            self.rows.insert(at.clone(), row.map(Cow::Owned));
+            self.rows.insert(at, row.map(Cow::Owned));
         }
-        Ok(())
     }
 }

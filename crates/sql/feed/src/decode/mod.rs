@@ -26,7 +26,8 @@ pub(crate) use self::shown::with_room_for_filters;
 use crate::record::{Bytes, Chunk, LEAST_WIDTH, Record, Unpacked, damaged};
 use crate::{Lsn, Plugin};
 
-const MOST_MESSAGE_BYTES: usize = 1 << 20;
+/// Each batch waits for a round of the session's thread.
+const MOST_MESSAGE_BYTES: usize = 4 << 20;
 const MOST_KNOWN_TABLES: usize = 4096;
 /// PostgreSQL reserves the ids below this.
 const FIRST_TRANSACTION_ID: u32 = 3;

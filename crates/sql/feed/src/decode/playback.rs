@@ -10,7 +10,7 @@ use tidepool_types::Result;
 
 use super::Need;
 use crate::Lsn;
-use crate::event::Event;
+use crate::event::{Descriptions, Event};
 use crate::record::damaged;
 use crate::segments::Spill;
 
@@ -71,7 +71,8 @@ impl Playback {
             } else if known_below == *below {
                 self.stretch = None;
             } else if let Some(block) = self.blocks.pop_front() {
-                let events = Event::all_in(&block)?;
+                let mut events = Vec::new();
+                Event::decode(&block, &mut Descriptions::default(), &mut events)?;
                 self.unpacked_below = events.first().ok_or_else(damaged)?.step + 1;
                 let standing = events.into_iter().filter(|it| !self.undone.contains(it.step));
                 self.events.extend(standing.map(|event| (event.step, event)));
