@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Edit, Field, Increment, Row};
-use tidepool_catalog::{Errand, RESTORE_STATE, news_of, table_locks_of_changes, trim_news};
+use tidepool_catalog::{
+    Errand, OBJECTS, RESTORE_STATE, news_of, table_locks_of_changes, trim_news,
+};
 use tidepool_txn::{Engine, LockMode, Premise, RowKey, Write};
 use tokio::time::{Instant, sleep};
 
@@ -42,37 +44,47 @@ pub(super) async fn take(engine: &Rc<dyn Engine>, errand: Errand, turn: Turn) ->
         if errand.acquire(changes.iter().take(ahead).filter_map(lock).collect()).await? {
             locked = ahead;
         }
-        let deadline = Instant::now() + PATIENCE;
-        while last_turn(errand.read(lane.clone(), None).await?).0 < number - 1
-            && Instant::now() < deadline
-        {
-            sleep(POLL).await;
-        }
     }
-    let last = last_turn(errand.lock(lane.clone()).await?);
+    // All from the lane's lock on holds up the next turn, so the writes are made ready before.
+    let definitions = Vec::from_iter(changes.iter().filter(|it| it.0.tree == OBJECTS).cloned());
+    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
+    let (mut writes, mut fetched) = (Vec::with_capacity(changes.len() + 2), Vec::new());
+    writes.push(Write { row: lane.clone(), change, claim: Premise::Held });
+    for (index, (row, change)) in changes.into_iter().enumerate() {
+        let claim = if !is_for_escrow(&change) {
+            fetched.push(writes.len());
+            Premise::Held
+        } else if index < locked {
+            Premise::Held
+        } else {
+            premise_of(&change).expect("escrow admits it")
+        };
+        writes.push(Write { row, change, claim });
+    }
+    let ready = Instant::now();
+    while ahead.is_some()
+        && last_turn(errand.read(lane.clone(), None).await?).0 < number - 1
+        && ready.elapsed() < PATIENCE
+    {
+        sleep(POLL).await;
+    }
+    let last = last_turn(errand.lock(lane).await?);
     if last.0 >= number || ahead.is_some() && last != (number - 1, wave) {
         return Ok(false);
     }
     // As DDL does, it waits for those who are using a definition that it changes.
-    for table_lock in table_locks_of_changes(&errand, &changes).await? {
+    for table_lock in table_locks_of_changes(&errand, &definitions).await? {
         errand.close(table_lock, true).await?;
     }
-    let change = Change::Put(Row::from_iter([number, wave].map(Field::Integer)));
-    let mut writes = vec![Write { row: lane, change, claim: Premise::Held }];
-    if let Some((row, item)) = news_of(engine, changes.iter().map(|it| &it.0)).await? {
-        _ = trim_news(engine).await;
-        writes.push(Write { row, change: Change::Put(item), claim: Premise::Any });
+    for index in fetched {
+        let Write { row, change, .. } = &mut writes[index];
+        let Change::Edit(edits) = change else { unreachable!("escrow admits all else") };
+        let found = errand.lock(row.clone()).await?;
+        *change = Change::Put(found.and_then(|it| Edit::apply_all(edits, &it)).ok_or(NO_ROW)?);
     }
-    for (index, (row, change)) in changes.into_iter().enumerate() {
-        writes.push(match (premise_of(&change), change) {
-            (Some(_), change) if index < locked => Write { row, change, claim: Premise::Held },
-            (None, Change::Edit(edits)) => {
-                let found = errand.lock(row.clone()).await?;
-                let edited = found.and_then(|found| Edit::apply_all(&edits, &found));
-                Write { row, change: Change::Put(edited.ok_or(NO_ROW)?), claim: Premise::Held }
-            }
-            (claim, change) => Write { row, change, claim: claim.unwrap_or(Premise::Any) },
-        });
+    if let Some((row, item)) = news_of(engine, definitions.iter().map(|it| &it.0)).await? {
+        _ = trim_news(engine).await;
+        writes.insert(1, Write { row, change: Change::Put(item), claim: Premise::Any });
     }
     match errand.commit_history(writes).await? {
         true => Ok(true),
@@ -88,8 +100,13 @@ fn last_turn(lane: Option<Row>) -> (i64, i64) {
 }
 
 /// Escrow admits edits of distinct columns whenever they can be made. For others the row must be fetched.
+fn is_for_escrow(change: &Change) -> bool {
+    let Change::Edit(edits) = change else { return true };
+    edits.len() == 1 || BTreeSet::from_iter(edits.iter().map(Edit::column)).len() == edits.len()
+}
+
 fn premise_of(change: &Change) -> Option<Premise> {
     let Change::Edit(edits) = change else { return Some(Premise::Any) };
-    (edits.len() == 1 || BTreeSet::from_iter(edits.iter().map(Edit::column)).len() == edits.len())
+    is_for_escrow(change)
         .then(|| Premise::escrow(Increment { edits: edits.clone(), guards: Vec::new() }))
 }

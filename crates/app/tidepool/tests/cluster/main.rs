@@ -103,6 +103,7 @@ mod spring;
 mod stalled_rows;
 mod standby;
 mod standby_sessions;
+mod standby_turns;
 mod stores;
 mod strangers;
 mod stuck_logs;

@@ -11,6 +11,7 @@ mod dispute;
 mod envelope;
 mod error;
 mod first_site;
+mod hazards;
 mod history;
 mod large;
 mod lost;

@@ -317,15 +317,18 @@ impl<'a> Follower<'a> {
 
     /// Applies the next segments, and says whether there were any.
     pub async fn step(&mut self) -> Result<bool, Error> {
-        let Schedule { waves, end, .. } = match self.next.take() {
+        let mut schedule = match self.next.take() {
             Some(schedule) => schedule,
-            None => match self.schedule(self.at.clone()).await {
+            None => match self.schedule(Schedule::new(self.at.clone()), |_| true).await {
                 Err(Error::Missing(_)) => return Ok(false),
                 Err(Error::Damaged { .. }) if self.rewind().await? => return Ok(true),
                 schedule => schedule?,
             },
         };
-        let (taken, next) = tokio::join!(self.take_turns(waves, &end), self.schedule(end.clone()));
+        // What is left of it goes on from its end.
+        let (waves, end) = (std::mem::take(&mut schedule.waves), schedule.end.clone());
+        let (taken, next) =
+            tokio::join!(self.take_turns(waves, &end), self.schedule(schedule, Schedule::is_long));
         match taken? {
             true => (self.at, self.next) = (end, next.ok()),
             false => self.reload().await?,
@@ -360,18 +363,26 @@ impl<'a> Follower<'a> {
         }))
     }
 
-    async fn schedule(&self, start: Cursor) -> Result<Schedule, Error> {
-        let mut segment = self.series.segment(start.position.next_segment).await?;
-        let mut schedule = Schedule::new(start);
+    /// Adds the next segments to one that has no turns: at least one, and as many as there are until it `is_enough`.
+    async fn schedule(
+        &self,
+        mut schedule: Schedule,
+        is_enough: fn(&Schedule) -> bool,
+    ) -> Result<Schedule, Error> {
+        let mut segment = match schedule.spare.take() {
+            Some(segment) => segment,
+            None => self.series.segment(schedule.end.position.next_segment).await?,
+        };
         loop {
             let (series, next) = (self.series.clone(), schedule.end.position.next_segment + 1);
             match tokio::join!(
                 aside(move || schedule.with(segment, &series)),
                 self.series.segment(next)
             ) {
-                (Ok(longer), Ok(next))
-                    if !longer.is_long() && next.after == longer.end.position.through =>
-                {
+                (Ok(longer), Ok(next)) if next.after == longer.end.position.through => {
+                    if is_enough(&longer) {
+                        return Ok(longer.followed_by(next));
+                    }
                     (schedule, segment) = (longer, next)
                 }
                 (longer, _) => return longer,
@@ -382,7 +393,10 @@ impl<'a> Follower<'a> {
     /// Returns false if some turn was not ours, or may not have been.
     async fn take_turns(&self, waves: Vec<Vec<Turn>>, end: &Cursor) -> Result<bool, Error> {
         // A wave's first turn claims whole gaps, which the locks of the next would get in the way of.
-        let apart = |mut wave: Vec<Turn>| [vec![wave.remove(0)], wave];
+        let apart = |mut wave: Vec<Turn>| {
+            let rest = wave.split_off(wave[0].overlap.ahead.is_none().into());
+            [wave, rest]
+        };
         for wave in waves.into_iter().flat_map(apart) {
             let mut outcomes =
                 stream::iter(wave).map(|turn| self.target.take(turn)).buffered(TURNS_AT_ONCE);
