@@ -202,6 +202,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The change feed is captured once, and stored as rows](change-feed.md)
 - [Writers record the feed's events](recorded-events.md)
 - [The feed, the standby and the import at the peak](following-at-the-peak.md)
+- [The serial stages of the feed and the standby](serial-stages-of-followers.md)
 - [The cluster has one format, and an operator raises it](two-releases.md)
 - [Stores encrypt below the journal](encrypted-stores.md)
 - [Timing statements that speculate](timing-statements.md)

@@ -6,7 +6,7 @@ one thread, waits included.
 Every figure here is one run, on a machine whose 32 cores had a load of 45 to 370. CPU is from samples, and is more to be trusted than rates. **Neither goal has been shown to be met.**
 
 **None of these changes is in the product:** they came too late to be audited. They are the commits before "Revert the feed's and the standby's tuning, which came too late to be audited".
-The cluster tests of the feed, backups and the standby passed with them, as did 420 seeds, but both ran before locked rows were logged as edits. They have not been built since.
+The cluster tests of the feed, backups and the standby passed with them, as did 420 seeds, but both ran before locked rows were logged as edits. They have not been built since. [Most were made again later](serial-stages-of-followers.md).
 
 ## The feed
 
