@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidepool_base::StoreId;
 use tidepool_base::control::Member;
+use tidepool_base::{Build, StoreId};
 use tidepool_membership::Command;
 use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect, resolve};
 use tidepool_store_client::StoreMap;
@@ -52,6 +52,10 @@ pub(crate) enum ForStore {
     Fingerprint,
     /// `Option<Option<Version>>`: unless the store leads, `None`, and else the version of the map if no move is to come.
     SettledVersion,
+    /// `bool`: whether it has the program of that build.
+    Expect(Build),
+    /// The same, and then it runs that program.
+    Become(Build),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,6 +80,10 @@ pub(crate) enum ForNode {
     IsStaying,
     /// `Result<String, String>`: how its switches stand after these changes, or why it made none.
     TurnShortcuts(String),
+    /// `bool`: whether it has the program of that build.
+    Expect(Build),
+    /// `()`. It keeps its log short for a while.
+    HurryCheckpoints,
 }
 
 pub(crate) async fn ask_store<Answer: DeserializeOwned>(

@@ -8,7 +8,6 @@ mod adoption;
 mod advice;
 mod allocator;
 mod book;
-mod build;
 mod commits;
 mod error;
 mod growth;
@@ -21,7 +20,9 @@ mod operate;
 mod operator;
 mod options;
 mod process;
+mod program;
 mod progress;
+mod rollout;
 mod roster;
 mod routes;
 mod side_by_side;
@@ -33,7 +34,6 @@ mod watcher;
 
 pub use allocator::Allocator;
 pub use book::StoreBook;
-pub use build::this_build;
 pub use commits::Logs;
 pub use error::ServerError;
 pub use growth::{add_stores, remove_store};
@@ -50,7 +50,9 @@ pub use options::{
     ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address, cluster_id,
 };
 pub use process::{StopSignals, reserve_descriptors};
+pub use program::{Successor, this_build};
 pub use progress::progress_bar;
+pub use rollout::{Rolled, rollout};
 pub use side_by_side::side_by_side;
 pub use spool::{Amendment, Cursor, Sighting, Spool, Terms, Tick, take_sightings};
 pub use status::{

@@ -63,6 +63,14 @@ pub struct StoreOptions {
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
+    /// A directory with the programs of other builds, each named by its build, for a rollout and its way back
+    #[arg(
+        long,
+        env = "TIDEPOOL_PROGRAMS",
+        value_name = "DIR",
+        default_value = "/usr/lib/tidepool"
+    )]
+    pub programs: PathBuf,
     /// Encrypt the data with the key in this file, of at least 32 characters and with mode 0600
     #[arg(long, env = "TIDEPOOL_STORE_KEY_FILE", value_name = "FILE")]
     pub key_file: Option<PathBuf>,
@@ -117,6 +125,14 @@ pub struct NodeOptions {
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
+    /// A directory with the programs of other builds, each named by its build, for a rollout and its way back
+    #[arg(
+        long,
+        env = "TIDEPOOL_PROGRAMS",
+        value_name = "DIR",
+        default_value = "/usr/lib/tidepool"
+    )]
+    pub programs: PathBuf,
     /// Memory for cached pages
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
     pub cache_mib: NonZeroUsize,

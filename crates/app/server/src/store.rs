@@ -27,7 +27,7 @@ use crate::admin::{self, ForStore, Question};
 use crate::http::{self, Monitored};
 use crate::metrics::Exposition;
 use crate::process::{self, StopSignals};
-use crate::{Milestone, ServerError, StoreBook, StoreOptions, StoreStatus};
+use crate::{Milestone, ServerError, StoreBook, StoreOptions, StoreStatus, Successor};
 
 struct Store {
     id: StoreId,
@@ -43,6 +43,7 @@ struct Store {
     recorder: Arc<dyn Recorder>,
     /// Set once it has found its peers.
     strangers: OnceLock<Strangers>,
+    successors: tokio::sync::mpsc::Sender<Successor>,
 }
 
 /// Keeps the cluster's recent past. The voters run one each, and answer [`crate::Operator::histories`] with it.
@@ -51,13 +52,14 @@ pub trait Recorder: Send + Sync {
     fn history(&self) -> String;
 }
 
-/// Runs until SIGTERM or SIGINT, or until the store can't go on.
+/// Runs until SIGTERM, SIGINT or a rollout, or until the store can't go on.
 pub fn run_store(
     options: StoreOptions,
     console: axum::Router,
     recorder: Arc<dyn Recorder>,
-) -> Result<(), ServerError> {
+) -> Result<Option<Successor>, ServerError> {
     tidepool_txn::panics::abort_unless_contained();
+    crate::program::keep_name();
     process::run_with(steps::meter, async {
         let secret = options.cluster.admission()?;
         let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
@@ -70,12 +72,13 @@ pub fn run_store(
         let mut arrival = Arrival::new(options, secret.clone());
         let id = tokio::select! {
             id = arrival.find_id(&mut listener, &directory) => id?,
-            () = signals.next() => return Ok(()),
+            () = signals.next() => return Ok(None),
         };
-        let store = Store::start(id, arrival, directory, recorder)?;
+        let (successors, mut named) = tokio::sync::mpsc::channel(1);
+        let store = Store::start(id, arrival, directory, recorder, successors)?;
         let StoreOptions { listen, dir, .. } =
             &monitored.get_or_init(|| store.clone()).arrival.options;
-        tracing::info!(store = %id, listen, dir = %dir.display(), "the store has started");
+        tracing::info!(store = %id, listen, dir = %dir.display(), build = %crate::this_build(), "the store has started");
 
         tokio::spawn(store.clone().keep_out_old_releases());
         tokio::spawn(store.clone().stay_enlisted());
@@ -96,13 +99,17 @@ pub fn run_store(
             }
         };
         let stopping = async {
-            signals.next().await;
+            let successor = tokio::select! {
+                () = signals.next() => None,
+                successor = named.recv() => successor,
+            };
             tracing::info!("stopping");
             store.control.step_down().await;
+            successor
         };
         tokio::select! {
             () = answering => unreachable!(),
-            () = stopping => Ok(()),
+            successor = stopping => Ok(successor),
             refusal = looking => refusal,
             error = store.vote() => Err(error.into()),
             error = store.data.failure() => Err(error.into()),
@@ -124,6 +131,7 @@ impl Store {
         arrival: Arrival,
         directory: DataDirectory,
         recorder: Arc<dyn Recorder>,
+        successors: tokio::sync::mpsc::Sender<Successor>,
     ) -> Result<Arc<Store>, ServerError> {
         let Arrival { options, secret, .. } = &arrival;
         let (book, marker) = (options.cluster.book(), directory.marker());
@@ -160,6 +168,7 @@ impl Store {
             settling,
             recorder,
             strangers,
+            successors,
         }))
     }
 
@@ -263,6 +272,13 @@ impl Store {
                 self.data.accept_loss(&without);
                 control.accept_loss(&without, leap);
                 admin::answer(link, &()).await;
+            }
+            ForStore::Expect(build) | ForStore::Become(build) => {
+                let found = Successor::find(build, &self.arrival.options.programs).await;
+                admin::answer(link, &found.is_some()).await;
+                if let (ForStore::Become(_), Some(successor)) = (question, found) {
+                    self.successors.try_send(successor).ok();
+                }
             }
             ForStore::Bootstrap => {
                 control.bootstrap().await;

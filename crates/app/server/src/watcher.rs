@@ -20,7 +20,8 @@ use tidepool_net::{Dialer, Greeting, Party, Receiver, Secret, Sender, Service};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use crate::process::{self, StopSignals};
 use crate::{ClusterOptions, ServerError};
@@ -42,22 +43,38 @@ struct Word {
 }
 
 /// In the node: keeps a watcher running, and tells it of each incarnation.
-pub(crate) async fn keep_running(
-    options: ClusterOptions,
-    mut watched: watch::Receiver<Option<Death>>,
-) {
-    let mut pause = RESTART_PAUSE;
-    loop {
-        let Err(error) = start_and_inform(&options, &mut watched).await else { return };
-        tracing::warn!(%error, "without a watcher, a crash would cost the other nodes a whole lease");
-        sleep(pause).await;
-        pause = (2 * pause).min(60 * RESTART_PAUSE);
+pub(crate) struct Watcher {
+    dismissal: watch::Sender<bool>,
+    keeping: JoinHandle<()>,
+}
+
+impl Watcher {
+    pub fn start(options: ClusterOptions, mut watched: watch::Receiver<Option<Death>>) -> Watcher {
+        let (dismissal, mut dismissed) = watch::channel(false);
+        let keeping = tokio::spawn(async move {
+            let mut pause = RESTART_PAUSE;
+            while let Err(error) = start_and_inform(&options, &mut watched, &mut dismissed).await {
+                tracing::warn!(%error, "without a watcher, a crash would cost the other nodes a whole lease");
+                if timeout(pause, dismissed.changed()).await.is_ok() {
+                    return;
+                }
+                pause = (2 * pause).min(60 * RESTART_PAUSE);
+            }
+        });
+        Watcher { dismissal, keeping }
+    }
+
+    /// For a process that goes on as another program, which would not know of this child.
+    pub async fn dismiss(self) {
+        self.dismissal.send_replace(true);
+        self.keeping.await.ok();
     }
 }
 
 async fn start_and_inform(
     options: &ClusterOptions,
     watched: &mut watch::Receiver<Option<Death>>,
+    dismissed: &mut watch::Receiver<bool>,
 ) -> io::Result<()> {
     // This path is the node's own release, even after an upgrade has replaced the file. The options go by
     // the environment, so that a search for the node's command line does not find the watcher too.
@@ -83,6 +100,7 @@ async fn start_and_inform(
         tokio::select! {
             status = child.wait() => return Err(io::Error::other(status?.to_string())),
             _ = maps.changed() => {}
+            Ok(()) = dismissed.changed() => return child.kill().await,
             changed = watched.changed() => if changed.is_err() { return Ok(()) },
         }
     }

@@ -37,16 +37,20 @@ pub struct Up {
     placement: Option<String>,
 }
 
+pub fn this_program() -> anyhow::Result<PathBuf> {
+    std::env::current_exe().context("cannot find this program's own file")
+}
+
 impl Up {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Up { dir, nodes, stores, port, cache_mib, threads, placement } = self;
         let threads = threads.map(usize::from);
         let wishes = Wishes { nodes, stores, port, cache_mib, threads, placement };
-        let program = std::env::current_exe().context("cannot find this program's own file")?;
+        let (program, build) = (this_program()?, tidepool_server::this_build().to_string());
         let password = std::env::var("TIDEPOOL_PASSWORD").ok().filter(|given| !given.is_empty());
         let waiting = |name: &str, why: &str| eprintln!("Waiting for {name}: {why}");
         let Started { manifest, started, generated_password } =
-            Cluster::open_or_create(&dir)?.up(&program, wishes, password, waiting)?;
+            Cluster::open_or_create(&dir)?.up(&program, &build, wishes, password, waiting)?;
 
         let Shape { nodes, stores, port, .. } = manifest.shape;
         let how = match started.len() {

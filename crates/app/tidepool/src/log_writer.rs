@@ -85,9 +85,17 @@ pub fn say_last(text: &str) {
     let Some(log) = WRITER.get() else { return eprintln!("{text}") };
     let mut state = log.state();
     state.backlog.extend(text.bytes().chain([b'\n']));
-    let queued = LogLine::queue();
+    LogLine::queue();
     log.has_work.notify_one();
-    drop(log.has_written.wait_timeout_while(state, LAST_PATIENCE, |_| !queued.is_written()));
+    drop(state);
+    flush();
+}
+
+/// Waits for the lines so far, unless the log has stalled.
+pub fn flush() {
+    let Some(log) = WRITER.get() else { return };
+    let (state, last) = (log.state(), LogLine::last_queued());
+    drop(log.has_written.wait_timeout_while(state, LAST_PATIENCE, |_| !last.is_written()));
 }
 
 fn report_panic(panic: &PanicHookInfo<'_>) {

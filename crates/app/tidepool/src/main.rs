@@ -25,7 +25,7 @@ static ALLOCATOR: tidepool_server::Allocator = tidepool_server::Allocator;
 
 /// A SQL database in which any node runs any transaction on any row.
 #[derive(Parser)]
-#[command(name = "tidepool", version, max_term_width = 100)]
+#[command(name = "tidepool", version = version(), max_term_width = 100)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -60,6 +60,8 @@ enum Command {
     Shortcuts(shortcuts::Turn),
     /// Have a node hand its pages to the others and exit, which spares them a recovery
     Drain(operate::Drain),
+    /// Have every store and node run this program's build, with a short pause; an earlier build's goes back
+    Rollout(Logged<operate::Rollout>),
     /// Start to use a new release's format, once every process runs it; there is no way back
     Upgrade(operate::Upgrade),
     /// Wait until all of --stores have joined and have their share, which they get by themselves
@@ -118,6 +120,7 @@ fn main() -> ExitCode {
         Command::Console(console) => console.run(),
         Command::Shortcuts(turn) => turn.run(),
         Command::Drain(drain) => drain.run(),
+        Command::Rollout(rollout) => rollout.start_logging().and_then(operate::Rollout::run),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::AddStores(add) => add.start_logging().and_then(operate::AddStores::run),
         Command::RemoveStore(remove) => remove.start_logging().and_then(operate::RemoveStore::run),
@@ -137,6 +140,11 @@ fn main() -> ExitCode {
         log_writer::say_last(&format!("error: {}", with_causes(&error)));
         ExitCode::FAILURE
     })
+}
+
+/// A process asks this of the program that it is to become.
+fn version() -> &'static str {
+    format!("{} (build {})", env!("CARGO_PKG_VERSION"), tidepool_server::this_build()).leak()
 }
 
 /// Some errors quote their cause, and some leave that to whoever prints them.

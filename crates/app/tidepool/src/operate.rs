@@ -8,6 +8,7 @@ use anyhow::{Context, bail};
 use clap::Args;
 use tidepool_base::StoreId;
 use tidepool_console::Overview;
+use tidepool_server::Rolled;
 
 use crate::whereabouts::Whereabouts;
 
@@ -79,6 +80,35 @@ impl Drain {
         match block_on(tidepool_server::drain(&cluster.find()?, &name))? {
             true => println!("{name} has handed over its pages and left."),
             false => println!("{name} has left, but the others had to recover. No commit is lost."),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct Rollout {
+    #[command(flatten)]
+    cluster: Whereabouts,
+}
+
+impl Rollout {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let build = tidepool_server::this_build();
+        // It stays locked against `up` and `down`.
+        let mut local = self.cluster.local_dir().map(tidepool_local::Cluster::open).transpose()?;
+        let cluster = self.cluster.find()?;
+        let program = crate::local::this_program()?;
+        local.iter().try_for_each(|local| local.offer(&program, &build.to_string()))?;
+        let Rolled { stores, nodes, absent } = block_on(tidepool_server::rollout(&cluster))?;
+        local.iter_mut().try_for_each(|local| local.restart_with(&program))?;
+        match stores + nodes {
+            0 => println!("Build {build} was already serving."),
+            _ => println!(
+                "Build {build} serves. Until `tidepool upgrade`, the earlier build's `rollout` goes back."
+            ),
+        }
+        for store in absent {
+            println!("Store {store} does not answer, and was left as it is.");
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::{Args, ValueEnum};
 use tidepool_local::EXIT_ALREADY_INITIALIZED;
 use tidepool_server::{
-    ClusterOptions, InitOptions, Initialized, NodeOptions, ServerError, StoreOptions,
+    ClusterOptions, InitOptions, Initialized, NodeOptions, ServerError, StoreOptions, Successor,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -51,15 +51,21 @@ pub fn store(options: Logged<StoreOptions>) -> anyhow::Result<ExitCode> {
     let options = options.start_logging()?;
     let console = tidepool_console::routes(&options.cluster)?;
     let recorder = tidepool_console::recorder(&options.cluster)?;
-    tidepool_server::run_store(options, console, recorder)?;
-    Ok(ExitCode::SUCCESS)
+    go_on_as(tidepool_server::run_store(options, console, recorder)?)
 }
 
 pub fn node(options: Logged<NodeOptions>) -> anyhow::Result<ExitCode> {
     let options = options.start_logging()?;
     let console = tidepool_console::routes(&options.cluster)?;
-    tidepool_server::run_node(options, console)?;
-    Ok(ExitCode::SUCCESS)
+    go_on_as(tidepool_server::run_node(options, console)?)
+}
+
+fn go_on_as(successor: Option<Successor>) -> anyhow::Result<ExitCode> {
+    let Some(successor) = successor else { return Ok(ExitCode::SUCCESS) };
+    let program = successor.program().display().to_string();
+    tracing::info!(program, "going on as another program");
+    crate::log_writer::flush();
+    Err(anyhow::Error::new(successor.run()).context(format!("could not run {program}")))
 }
 
 pub fn watcher(options: ClusterOptions) -> anyhow::Result<ExitCode> {

@@ -1,6 +1,6 @@
 //! Which cluster a command acts on: one that `up` made, or any other by its stores. A flag beats a variable.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::bail;
 use clap::parser::ValueSource;
@@ -30,6 +30,11 @@ struct Flags {
 }
 
 impl Whereabouts {
+    /// If it is a cluster that `up` made.
+    pub fn local_dir(&self) -> Option<&Path> {
+        self.0.dir.as_deref().filter(|_| self.0.stores.is_empty())
+    }
+
     pub fn find(self) -> anyhow::Result<ClusterOptions> {
         let id = self.0.cluster;
         let (stores, secret_file) = match self.0 {

@@ -75,7 +75,8 @@ impl Pool {
     }
 
     pub fn write_due_pages(&mut self, site: &mut Site) {
-        self.checkpoints.rota.begin_step(site.now, &site.config, self.checkpoints.is_hurried);
+        let is_hurried = self.checkpoints.is_hurried || site.now < self.checkpoints.hurried_until;
+        self.checkpoints.rota.begin_step(site.now, &site.config, is_hurried);
         let (mut written, mut postponed) = (0, Vec::new());
         while written < MAX_WRITES_PER_UPKEEP
             && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT

@@ -18,6 +18,8 @@ pub struct Checkpoints {
     /// How far pages may prune. There is none while logs are replayed.
     pub horizon: Option<Horizon>,
     pub is_hurried: bool,
+    /// A rollout is near, and its pause lasts as long as the logs take to replay.
+    pub hurried_until: tidepool_base::Moment,
     /// Counts the marks of unsaved changes, writes in flight and pages in transit.
     marks: BTreeMap<Timestamp, usize>,
     /// Marks of pages that have reached their new owners, which one more report must count.

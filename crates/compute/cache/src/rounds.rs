@@ -13,6 +13,11 @@ impl PageCache {
         self.pool.checkpoints.set_horizon(watermark, horizon, is_hurried);
     }
 
+    /// Writes changed pages as soon as it does while some log is long.
+    pub fn hurry_checkpoints(&mut self, until: tidepool_base::Moment) {
+        self.pool.checkpoints.hurried_until = until;
+    }
+
     pub fn prunes_through(&self) -> Option<Timestamp> {
         self.pool.checkpoints.horizon.as_ref().map(|horizon| horizon.through)
     }

@@ -215,6 +215,16 @@ impl Supervisor {
         self.pass_lease_events();
     }
 
+    /// In a rollout. It keeps its pages for the other members' last transactions, until all are evicted together.
+    pub fn fall_quiet(&mut self, now: Moment) {
+        self.lease.fall_quiet(now);
+    }
+
+    /// There will be no further incarnation.
+    pub fn stop_joining(&mut self) {
+        self.lease.stop_joining();
+    }
+
     /// Whether it has applied, and has not heard yet.
     pub fn is_joining(&self) -> bool {
         self.lease.is_joining()

@@ -99,6 +99,7 @@ struct Membership {
     retire: BTreeSet<Incarnation>,
     suspects: BTreeSet<Incarnation>,
     spent: Option<Epoch>,
+    is_quiet: bool,
 }
 
 impl LeaseClient {
@@ -268,6 +269,14 @@ impl LeaseClient {
         self.surrender(now);
     }
 
+    /// In a rollout: the node has no transactions left, so the leader need not wait for it.
+    pub fn fall_quiet(&mut self, now: Moment) {
+        if let Phase::Member(me) = &mut self.phase {
+            me.is_quiet = true;
+            self.request(now);
+        }
+    }
+
     /// For a caller that has been dropping the frames.
     pub fn repeat_request(&mut self, now: Moment) {
         self.request(now);
@@ -371,6 +380,8 @@ impl LeaseClient {
             "the stores' logs and pages to answer".to_owned()
         } else if self.state.verifier.is_none() {
             "the stores to start, or for `tidepool init` to create the cluster".to_owned()
+        } else if self.state.is_making_way() {
+            "the nodes of the last build to make way".to_owned()
         } else if !self.state.is_open_to(self.build) {
             let theirs = self
                 .state
@@ -419,6 +430,7 @@ impl LeaseClient {
                     retire: BTreeSet::new(),
                     suspects: BTreeSet::new(),
                     spent: None,
+                    is_quiet: false,
                 });
                 self.events.extend([LeaseEvent::Joined(incarnation), view]);
                 self.request(now);
@@ -474,6 +486,7 @@ impl LeaseClient {
                     suspects: std::mem::take(&mut me.suspects),
                     reach: self.reach.max(me.lease.reach(now)),
                     spent: me.spent,
+                    is_quiet: me.is_quiet,
                     observations: self.observations.clone(),
                 });
             }

@@ -385,6 +385,7 @@ impl Keeper {
     fn track_members(&mut self, now: Moment) {
         self.silences.follow(&self.state.view);
         let Some(reign) = &mut self.reign else { return };
+        reign.succession.follow(now, &self.state);
         reign.accusations.retain(|incarnation| self.state.member(incarnation).is_some());
         reign.leases.retain(|&incarnation, _| self.state.member(incarnation).is_some());
         for member in &self.state.view.members {
@@ -402,7 +403,14 @@ impl Keeper {
 
     fn handle_renewal(&mut self, now: Moment, caller: Caller, renewal: Renewal) {
         let Renewal {
-            incarnation, departure, retire, suspects, reach, spent, observations, ..
+            incarnation,
+            departure,
+            retire,
+            suspects,
+            reach,
+            spent,
+            observations,
+            is_quiet,
         } = renewal;
         let (Some(reign), Some(member)) = (&mut self.reign, self.state.member(incarnation)) else {
             return;
@@ -419,6 +427,9 @@ impl Keeper {
         (lease.renewed, lease.reach) = (now, reach);
         if reach != Reach::Lost {
             lease.reached = now;
+        }
+        if is_quiet {
+            reign.succession.note_quiet(incarnation);
         }
         reign.reports.record(now, incarnation, observations);
         reign.spent = reign.spent.max(spent);
@@ -440,8 +451,25 @@ impl Keeper {
         }
     }
 
+    fn dismiss_for_a_successor(&mut self, now: Moment) {
+        let (Some(reign), Some(cluster)) = (&mut self.reign, self.state.cluster) else { return };
+        let serving = || reign.leases.iter().filter(|(_, lease)| lease.standing == Standing::Good);
+        if self.leap.is_none()
+            && reign.succession.is_time_to_dismiss(now, serving().map(|it| *it.0))
+        {
+            for (incarnation, caller) in
+                Vec::from_iter(serving().map(|(&it, lease)| (it, lease.caller)))
+            {
+                let condemned = encode(&Response::Condemned { cluster, incarnation });
+                self.outputs.extend(caller.map(|caller| KeeperOutput::Send(caller, condemned)));
+                reign.end(now, incarnation);
+            }
+        }
+    }
+
     /// Makes a proposal, if there is need and it is time.
     fn advance(&mut self, now: Moment) {
+        self.dismiss_for_a_successor(now);
         let Some(reign) = self.reign.as_mut().filter(|it| now >= it.next_proposal_at) else {
             return;
         };
@@ -526,6 +554,11 @@ impl Reign {
         state: &State,
         is_over: impl Fn(Incarnation) -> bool,
     ) -> Option<Command> {
+        if state.view.members.is_empty()
+            && self.succession.is_gathering(now, self.wishes.join.len())
+        {
+            return None;
+        }
         let spent = self.spent.filter(|spent| *spent == state.view.epoch);
         (self.take_changes(is_over))
             .or(spent.map(|spent| Command::NextEpoch { spent }))

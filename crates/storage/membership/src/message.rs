@@ -50,6 +50,8 @@ pub(crate) struct Renewal {
     /// An epoch that is running out of timestamps.
     pub spent: Option<Epoch>,
     pub observations: Observations,
+    /// It has made way for a successor, and has no transactions left.
+    pub is_quiet: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -41,15 +41,27 @@ struct Additions {
     map: Arc<StoreMap>,
     format: Format,
     build: Option<Build>,
+    successor: Option<Build>,
 }
 
 /// Variants are only ever added, at the end.
 #[derive(Serialize, Deserialize)]
 enum StoredAdditions {
     Format10,
-    Format11 { dead: Vec<Member> },
-    Placed { dead: Option<Vec<Member>>, map: Arc<StoreMap> },
-    Format16 { dead: Option<Vec<Member>>, map: Arc<StoreMap>, format: Format, build: Option<Build> },
+    Format11 {
+        dead: Vec<Member>,
+    },
+    Placed {
+        dead: Option<Vec<Member>>,
+        map: Arc<StoreMap>,
+    },
+    Format16 {
+        dead: Option<Vec<Member>>,
+        map: Arc<StoreMap>,
+        format: Format,
+        build: Option<Build>,
+        successor: Option<Build>,
+    },
 }
 
 impl From<StoredAdditions> for Additions {
@@ -59,16 +71,16 @@ impl From<StoredAdditions> for Additions {
             StoredAdditions::Format10 => none,
             StoredAdditions::Format11 { dead } => Additions { dead: Some(dead), ..none },
             StoredAdditions::Placed { dead, map } => Additions { dead, map, ..none },
-            StoredAdditions::Format16 { dead, map, format, build } => {
-                Additions { dead, map, format, build }
+            StoredAdditions::Format16 { dead, map, format, build, successor } => {
+                Additions { dead, map, format, build, successor }
             }
         }
     }
 }
 
 impl From<Additions> for StoredAdditions {
-    fn from(Additions { dead, map, format, build }: Additions) -> StoredAdditions {
-        StoredAdditions::Format16 { dead, map, format, build }
+    fn from(Additions { dead, map, format, build, successor }: Additions) -> StoredAdditions {
+        StoredAdditions::Format16 { dead, map, format, build, successor }
     }
 }
 
@@ -137,6 +149,8 @@ pub enum Command {
     Place(Arc<StoreMap>),
     /// Changes whose applicants are all of that build. They join only if the members are of it too, or there are none.
     Admit(Build, Changes),
+    /// All members are to make way for nodes of that build. It is void while they are making way for another.
+    Rollout(Build),
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -182,6 +196,8 @@ impl State {
             Command::Open { verifier } => _ = self.verifier.get_or_insert(verifier.clone()),
             Command::Change(changes) => self.change(changes),
             Command::Admit(build, changes) => self.admit_of(*build, changes),
+            Command::Rollout(build) if self.is_making_way() || self.build() == Some(*build) => {}
+            Command::Rollout(build) => self.additions.successor = Some(*build),
             Command::Leap { id } => self.leap(*id),
             Command::SkipIncarnations { past } => {
                 self.last_incarnation = self.last_incarnation.max(*past);
@@ -212,9 +228,24 @@ impl State {
         self.additions.build
     }
 
+    /// The build that a rollout has named, until the first node after it has joined.
+    pub fn successor(&self) -> Option<Build> {
+        self.additions.successor
+    }
+
+    /// Whether the members are to finish their transactions, and then be evicted together.
+    pub fn is_making_way(&self) -> bool {
+        self.successor().is_some() && !self.view.members.is_empty()
+    }
+
+    /// The build that comes first when several apply.
+    pub fn favourite(&self) -> Option<Build> {
+        self.successor().or(self.build())
+    }
+
     /// Nodes of two builds would misread each other, so they are never members together.
     pub(crate) fn is_open_to(&self, build: Build) -> bool {
-        self.view.members.is_empty() || self.build() == Some(build)
+        self.view.members.is_empty() || self.build() == Some(build) && !self.is_making_way()
     }
 
     fn admit_of(&mut self, build: Build, changes: &Changes) {
@@ -224,7 +255,7 @@ impl State {
         self.additions.dead.get_or_insert_default();
         self.change(changes);
         if !self.view.members.is_empty() {
-            self.additions.build = Some(build);
+            (self.additions.build, self.additions.successor) = (Some(build), None);
         }
     }
 

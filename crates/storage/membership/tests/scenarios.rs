@@ -906,3 +906,43 @@ fn nodes_that_were_all_evicted_return_before_a_node_of_another_build_takes_over(
         assert_eq!(cluster.names(), "node0 node1");
     }
 }
+
+impl Cluster {
+    fn roll_out(&mut self, build: Build) {
+        let proposal = Proposal { term: self.term, command: Command::Rollout(build) };
+        self.append(self.leader.unwrap(), &proposal);
+    }
+
+    fn fall_quiet(&mut self, node: usize) {
+        let now = self.clock(node);
+        self.nodes[node].client.stop_joining();
+        self.nodes[node].client.fall_quiet(now);
+    }
+}
+
+#[test]
+fn a_rollout_dismisses_all_when_the_last_is_quiet_and_admits_their_successors_together() {
+    let mut cluster = Cluster::of(2);
+    cluster.roll_out(Build(1));
+    cluster.run(100);
+    cluster.fall_quiet(0);
+    cluster.start_build("a", Build(1));
+    cluster.run(1000);
+    assert_eq!(cluster.names(), "node0 node1");
+    cluster.fall_quiet(1);
+    cluster.run_until(100, |cluster| cluster.names().is_empty());
+    cluster.run(100);
+    assert_eq!(cluster.names(), "");
+    cluster.start_build("b", Build(1));
+    cluster.run_until(100, |cluster| !cluster.names().is_empty());
+    assert_eq!((cluster.names(), cluster.state.successor()), ("a b".into(), None));
+}
+
+#[test]
+fn the_last_build_returns_if_its_successor_never_comes() {
+    let mut cluster = Cluster::of(2);
+    cluster.roll_out(Build(1));
+    cluster.run_until(4000, |cluster| cluster.names().is_empty());
+    cluster.run_until(3000, |cluster| cluster.serving() == 2);
+    assert_eq!((cluster.state.build(), cluster.state.successor()), (Some(Build::default()), None));
+}

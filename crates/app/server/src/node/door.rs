@@ -58,8 +58,15 @@ pub(super) fn start(
 
 impl Door {
     async fn keep_accepting(self: Rc<Self>, listener: TcpListener) {
+        let mut is_open = self.calls.0.door_is_open.subscribe();
         loop {
-            match listener.accept().await {
+            is_open.wait_for(|is_open| *is_open).await.expect("the process has the sender");
+            let accepted = tokio::select! {
+                biased;
+                _ = is_open.changed() => continue,
+                accepted = listener.accept() => accepted,
+            };
+            match accepted {
                 Ok((stream, _)) => drop(spawn_local(self.clone().let_in(stream))),
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client");

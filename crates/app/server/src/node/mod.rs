@@ -39,6 +39,7 @@ mod report;
 mod spool;
 mod standby;
 mod strain;
+mod succession;
 mod supervision;
 mod tally;
 mod tasks;
@@ -49,11 +50,13 @@ mod vitals;
 mod watchdog;
 
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Router;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tidepool_base::Shortcuts;
 use tidepool_base::control::View;
@@ -69,7 +72,7 @@ use self::links::{Links, reader_of};
 use crate::admin;
 use crate::http::Monitored;
 use crate::process::{self, StopSignals};
-use crate::{NodeOptions, ServerError, http, this_build, watcher};
+use crate::{NodeOptions, ServerError, Successor, http, this_build, watcher};
 
 /// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
 const SHARD_OVERHEAD_MIB: usize = 96;
@@ -100,6 +103,8 @@ pub(crate) struct Process {
     was_spool_idle: Mutex<bool>,
     followers: Mutex<followers::Followers>,
     drain_requested: Notify,
+    news_of_builds: Notify,
+    door_is_open: watch::Sender<bool>,
     /// How many requests to drain are looking for a node that stays.
     pending_drains: AtomicUsize,
     is_draining: AtomicBool,
@@ -107,15 +112,23 @@ pub(crate) struct Process {
     admits_cleartext: AtomicBool,
 }
 
-/// Runs until the node has left the cluster, after SIGTERM, SIGINT or `tidepool drain`.
-pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError> {
+/// Runs until the node has left the cluster, after SIGTERM, SIGINT, `tidepool drain` or a rollout.
+pub fn run_node(options: NodeOptions, console: Router) -> Result<Option<Successor>, ServerError> {
     tidepool_txn::panics::abort_unless_contained();
+    crate::program::keep_name();
     tidepool_pgwire::load_time_zones();
     process::run(async {
         let (report, reports) = mpsc::unbounded_channel();
         let node = Arc::new(Process::new(options, report)?);
         let mut signals = StopSignals::catch()?;
-        let sql = process::listen(&node.options.sql).await?;
+        let sql = match crate::program::inherited_listener()? {
+            Some(inherited) => {
+                node.door_is_open.send_replace(false);
+                tokio::net::TcpListener::from_std(inherited)?
+            }
+            None => process::listen(&node.options.sql).await?,
+        };
+        let heirloom = sql.as_fd().try_clone_to_owned()?;
         let reach = sql.local_addr()?.ip();
         if !reach.is_loopback() && !node.options.clients.requires_tls_of(reach) {
             node.admits_cleartext.store(true, Ordering::Relaxed);
@@ -133,7 +146,8 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         }
         memory::warm_up(node.hubs.len());
         supervision::start(node.clone(), reports)?;
-        tokio::spawn(watcher::keep_running(node.options.cluster.clone(), node.watched.subscribe()));
+        let watcher =
+            watcher::Watcher::start(node.options.cluster.clone(), node.watched.subscribe());
         watchdog::start(links.clone())?;
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         let threads = node.hubs.len();
@@ -148,7 +162,21 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         tokio::spawn(node.clone().accept_calls(peers, doors, links));
         tokio::spawn(node.clients.clone().keep_time());
         tokio::spawn(memory::Guard::new(&node.options)?.keep_watch(node.clone()));
+        let succeeding = async {
+            tokio::select! {
+                successor = node.find_successor() => successor,
+                () = node.open_door_when_serving() => node.find_successor().await,
+            }
+        };
         tokio::select! {
+            successor = succeeding => {
+                node.make_way().await;
+                node.quit().await;
+                watcher.dismiss().await;
+                // A signal that has come meanwhile would be lost with this program.
+                let is_stopped = signals.next().now_or_never().is_some();
+                return Ok((!is_stopped).then(|| successor.with(heirloom)));
+            }
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
             error = node.refusal_by_the_stores() => {
@@ -158,7 +186,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<(), ServerError
         }
         node.stop(&mut signals).await;
         node.quit().await;
-        Ok(())
+        Ok(None)
     })
 }
 
@@ -208,6 +236,8 @@ impl Process {
             was_spool_idle: Mutex::default(),
             followers: Mutex::default(),
             drain_requested: Notify::new(),
+            news_of_builds: Notify::new(),
+            door_is_open: watch::Sender::new(true),
             pending_drains: AtomicUsize::new(0),
             is_draining: AtomicBool::new(false),
             admits_cleartext: AtomicBool::new(false),

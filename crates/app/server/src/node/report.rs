@@ -67,6 +67,11 @@ impl Process {
                 }
                 admin::answer(link, &turned.map_err(|error| error.to_string())).await;
             }
+            ForNode::Expect(build) => {
+                let found = crate::Successor::find(build, &self.options.programs).await;
+                admin::answer(link, &found.is_some()).await;
+            }
+            ForNode::HurryCheckpoints => admin::answer(link, &self.hurry_checkpoints()).await,
             ForNode::IsStaying => admin::answer(link, &self.is_staying()).await,
         }
     }

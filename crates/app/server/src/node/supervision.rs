@@ -116,6 +116,9 @@ impl Supervision {
         }
         process.options.cluster.book().learn(&supervisor.cluster().map());
         process.secret.require_format(supervisor.cluster().format());
+        if supervisor.cluster().favourite().is_some_and(|it| it != crate::this_build()) {
+            process.news_of_builds.notify_one();
+        }
         process.clients.set_demoted(supervisor.is_demoted(now()));
         let confirmations = &process.shared.switch.confirmations;
         confirmations.note_voters(supervisor.shares_machine_with_voters(confirmations.machine));

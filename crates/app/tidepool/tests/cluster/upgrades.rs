@@ -1,8 +1,9 @@
-//! Nodes of two builds. `scripts/try-upgrade` does the same with two real ones.
+//! Rollouts, and nodes of two builds. `scripts/try-upgrade` does the same with two real ones.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use tidepool_testbed::{Background, Cluster, eventually, succeed};
+use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
 use crate::{Load, TIDEPOOL, words};
 
@@ -14,23 +15,114 @@ fn other_build(directory: &Path) -> PathBuf {
     let (path, own) = (directory.join("other"), tidepool_server::this_build().to_string());
     std::fs::copy(TIDEPOOL, &path).unwrap();
     let change = format!("s/{own}/{OTHER}/g");
-    succeed(std::process::Command::new("sed").env("LC_ALL", "C").args(["-i", &change]).arg(&path));
+    succeed(Command::new("sed").env("LC_ALL", "C").args(["-i", &change]).arg(&path));
     path
 }
 
+fn rollout_by(program: impl AsRef<Path>, cluster: &Cluster) -> Command {
+    let mut command = cluster.command(program.as_ref());
+    command.args(["rollout", "--dir"]).arg(cluster.dir());
+    command
+}
+
+fn runs(cluster: &Cluster, name: &str, program: impl AsRef<Path>) -> bool {
+    let pid = cluster.process(name).find();
+    let file = pid.and_then(|pid| std::fs::read_link(format!("/proc/{pid}/exe")).ok());
+    file == program.as_ref().canonicalize().ok()
+}
+
+fn start_load(cluster: &Cluster, seconds: u32) -> Load {
+    succeed(&mut cluster.tidepool(&words("workload load --accounts 1000")));
+    let mut load = Load::start(cluster, &format!("--clients 6 --seconds {seconds}"));
+    load.wait_for_progress();
+    load
+}
+
 #[test]
-fn nodes_of_another_build_wait_for_the_last_member_and_give_the_cluster_back() {
+fn a_rollout_and_its_way_back_leave_no_commit_in_doubt() {
+    let cluster = Cluster::start_in(&[("TIDEPOOL_TOLERATED_SILENCE_MS", "1500")], TIDEPOOL, &[]);
+    let (other, load) = (other_build(cluster.scratch()), start_load(&cluster, 20));
+    let pids = || Vec::from_iter(cluster.manifest().processes.iter().map(|it| it.find()));
+    let (pids_before, mut idle, mut open) = (pids(), cluster.connect(0), cluster.connect(1));
+    idle.batch_execute("CREATE TABLE t (id int)").unwrap();
+    idle.batch_execute("BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'kept'").unwrap();
+    open.batch_execute("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+
+    for program in [other.as_path(), Path::new(TIDEPOOL)] {
+        assert!(succeed(&mut rollout_by(program, &cluster)).contains("serves."));
+        for process in cluster.manifest().processes {
+            assert!(runs(&cluster, &process.name, program) && process.is_ready(), "{process:?}");
+            assert_eq!(Path::new(&process.argv[0]), program.canonicalize().unwrap());
+        }
+    }
+    assert!(succeed(&mut rollout_by(TIDEPOOL, &cluster)).contains("already"));
+    assert_eq!(pids(), pids_before);
+    assert!(open.batch_execute("COMMIT").is_err());
+    let mut client = cluster.connect(2);
+    client.batch_execute("COMMIT PREPARED 'kept'").unwrap();
+    assert_eq!(rows(&mut client, "SELECT id FROM t"), ["1"]);
+    assert_eq!(load.finish()["unknown"], 0);
+}
+
+#[test]
+fn a_node_that_starts_as_another_build_becomes_the_members() {
     let cluster = Cluster::start(TIDEPOOL, &[]);
     let other = other_build(cluster.scratch());
+    cluster.kill("node0");
+    let _node =
+        Background::start(cluster.command(&other).args(&cluster.process("node0").argv[1..]));
+    cluster.wait_until_ready("node0");
+    assert!(runs(&cluster, "node0", TIDEPOOL));
+}
+
+#[test]
+fn a_rollout_touches_nothing_unless_every_process_has_the_program() {
+    let cluster = Cluster::start(TIDEPOOL, &[]);
+    let mut rollout = cluster.command(other_build(cluster.scratch()));
+    rollout.args([
+        "rollout",
+        "--stores",
+        &cluster.manifest().shape.store_addresses(),
+        "--secret-file",
+    ]);
+    let refusal = fail(rollout.arg(cluster.dir().join("secret")));
+    for name in ["store 2", "node0"] {
+        assert!(refusal.contains(&format!("{name} does not have its program")), "{refusal}");
+    }
+    assert!(cluster.manifest().processes.iter().all(|it| runs(&cluster, &it.name, TIDEPOOL)));
+}
+
+#[test]
+fn a_rollout_that_is_killed_at_any_step_leaves_one_build_serving() {
+    let cluster = Cluster::start(TIDEPOOL, &[]);
+    let (other, load) = (other_build(cluster.scratch()), start_load(&cluster, 20));
+    for step in ["restarting store 0", "restarting store 2", "saving the", "replacing all nodes"] {
+        let mut rollout = Background::start(&mut rollout_by(&other, &cluster));
+        while !rollout.error_line().contains(step) {}
+    }
+    cluster.kill("node1");
+    cluster.restart("node1");
+    eventually("all nodes serve, as one build", || {
+        let all_run = |program: &Path| NODES.iter().all(|name| runs(&cluster, name, program));
+        (all_run(&other) || all_run(Path::new(TIDEPOOL)))
+            && NODES.iter().all(|name| cluster.process(name).is_ready())
+    });
+    succeed(&mut rollout_by(&other, &cluster));
+    assert!(cluster.manifest().processes.iter().all(|it| runs(&cluster, &it.name, &other)));
+    load.finish();
+}
+
+#[test]
+fn a_node_without_the_members_program_waits_until_the_last_has_stopped() {
+    let cluster = Cluster::start(TIDEPOOL, &[]);
+    let (other, load) = (other_build(cluster.scratch()), start_load(&cluster, 10));
+    std::fs::remove_dir_all(cluster.dir().join("programs")).unwrap();
     let status = || cluster.tidepool(&["status"]).output().unwrap().stdout;
     let shows = |text: &str| String::from_utf8_lossy(&status()).contains(text);
     let start_other = |name: &str| {
         Background::start(cluster.command(&other).args(&cluster.process(name).argv[1..]))
     };
     let own = format!("build {}", tidepool_server::this_build());
-    succeed(&mut cluster.tidepool(&words("workload load --accounts 1000")));
-    let mut load = Load::start(&cluster, "--clients 6 --seconds 10 --rate 500");
-    load.wait_for_progress();
 
     cluster.terminate("node0");
     let mut first = start_other("node0");
@@ -39,12 +131,8 @@ fn nodes_of_another_build_wait_for_the_last_member_and_give_the_cluster_back() {
 
     cluster.kill("node1");
     cluster.kill("node2");
-    let others = [first, start_other("node1"), start_other("node2")];
+    let _others = [first, start_other("node1"), start_other("node2")];
     NODES.into_iter().for_each(|name| cluster.wait_until_ready(name));
     assert!(shows(&format!("build {OTHER}")));
-
-    drop(others);
-    NODES.into_iter().for_each(|name| cluster.restart(name));
-    eventually("the first build serves again", || shows(&own) && shows("UP:"));
     load.finish();
 }

@@ -13,6 +13,7 @@ use crate::{Error, Manifest, Process, Role, Shape, Signal, Wishes};
 /// How `tidepool init` exits when the stores already hold a cluster.
 pub const EXIT_ALREADY_INITIALIZED: u8 = 3;
 
+pub(crate) const PROGRAMS: &str = "programs";
 /// What a store says that will never be ready again, and is not needed.
 const REMOVED: &str = "has been removed";
 const POLL: Duration = Duration::from_millis(20);
@@ -84,11 +85,13 @@ impl Cluster {
     pub fn up(
         mut self,
         program: &Path,
+        build: &str,
         wishes: Wishes,
         password: Option<String>,
         on_waiting: impl Fn(&str, &str),
     ) -> Result<Started, Error> {
         self.plan(program, wishes)?;
+        self.offer(program, build)?;
         let generated_password = match self.start(program, password, on_waiting) {
             Ok(generated_password) => generated_password,
             // What is slow is left to finish. What is broken leaves nothing half started.
@@ -103,6 +106,27 @@ impl Cluster {
         let name = |&index: &usize| self.manifest.processes[index].name.clone();
         let started = self.children.keys().map(name).collect();
         Ok(Started { manifest: self.manifest, started, generated_password })
+    }
+
+    /// Lets every process find `program` when the cluster asks for its `build`.
+    pub fn offer(&self, program: &Path, build: &str) -> Result<(), Error> {
+        let programs = self.dir.join(PROGRAMS);
+        let (draft, link) = (programs.join(".new"), programs.join(build));
+        let offer = || {
+            std::fs::create_dir_all(&programs)?;
+            std::fs::remove_file(&draft).ok();
+            std::os::unix::fs::symlink(program, &draft)?;
+            std::fs::rename(&draft, &link)
+        };
+        offer().map_err(Error::at(&link))
+    }
+
+    /// Records that a process which is started again from its command line is to run `program`.
+    pub fn restart_with(&mut self, program: &Path) -> Result<(), Error> {
+        for first in self.manifest.processes.iter_mut().filter_map(|it| it.argv.first_mut()) {
+            *first = program.display().to_string();
+        }
+        self.manifest.write(&self.dir)
     }
 
     /// Stops every process and says how many there were. The data stays.

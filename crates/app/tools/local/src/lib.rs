@@ -7,6 +7,7 @@
 //! secret         admits processes to the cluster
 //! password       the SQL password, if it was generated
 //! logs/NAME.log  each process's output
+//! programs/      a link to the program of each build that has run it
 //! store0/ ...    each store's data
 //! ```
 //!

@@ -74,6 +74,10 @@ impl LiveShard {
         self.services.cache.hot_pages()
     }
 
+    pub fn hurry_checkpoints(&mut self, until: Moment) {
+        self.services.cache.hurry_checkpoints(until);
+    }
+
     pub fn queued_rows(&self) -> Vec<QueuedRow> {
         self.services.cache.queued_rows()
     }

@@ -1,0 +1,90 @@
+//! Which build this program is, and how a process becomes the program of another.
+//!
+//! **Invariant: no message names a file.** A process runs only what is installed on its own machine, where its own
+//! command line says. So the cluster's secret does not let anyone choose the code.
+
+use std::ffi::CString;
+use std::net::TcpListener;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+use std::{env, io};
+
+use tidepool_base::Build;
+use tokio::process::Command;
+use tokio::time::timeout;
+
+const VERSION_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// The crate's build script works it out.
+pub fn this_build() -> Build {
+    // As text that is read when it runs, so that `strings` finds it in a program that does not start.
+    let digits = std::hint::black_box(env!("TIDEPOOL_BUILD"));
+    Build(u64::from_str_radix(digits, 16).expect("the build script gives 16 hexadecimal digits"))
+}
+
+/// What a process that has ended its work is to run next.
+pub struct Successor {
+    program: PathBuf,
+    /// A node's socket for SQL. Clients that come meanwhile wait in its queue.
+    listener: Option<OwnedFd>,
+}
+
+impl Successor {
+    /// Looks among the `programs`, and at the file that the process was started by, which may have been replaced.
+    pub(crate) async fn find(build: Build, programs: &Path) -> Option<Successor> {
+        let started_by = env::args_os().next().map(PathBuf::from);
+        for program in [programs.join(build.to_string())].into_iter().chain(started_by) {
+            let mut command = Command::new(&program);
+            command.arg("--version").stdin(Stdio::null()).kill_on_drop(true);
+            if let Ok(Ok(output)) = timeout(VERSION_PATIENCE, command.output()).await
+                && String::from_utf8_lossy(&output.stdout).contains(&build.to_string())
+            {
+                return Some(Successor { program, listener: None });
+            }
+        }
+        None
+    }
+
+    /// Also if its file has been replaced.
+    pub(crate) fn this_program() -> Successor {
+        Successor { program: "/proc/self/exe".into(), listener: None }
+    }
+
+    pub(crate) fn with(self, listener: OwnedFd) -> Successor {
+        Successor { listener: Some(listener), ..self }
+    }
+
+    pub fn program(&self) -> &Path {
+        &self.program
+    }
+
+    /// Keeps the process's id, command line and variables. Returns only if that fails.
+    pub fn run(self) -> io::Error {
+        let (mut command, mut arguments) =
+            (std::process::Command::new(self.program), env::args_os());
+        command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+        if let Some(listener) = self.listener {
+            command.stdin(listener);
+        }
+        command.exec()
+    }
+}
+
+/// The kernel names a process after its file, which for a successor may be a build's digest. `pgrep` goes by that name.
+pub(crate) fn keep_name() {
+    let started_by = PathBuf::from(env::args_os().next().unwrap_or_default());
+    let name = started_by.file_name().and_then(|it| CString::new(it.as_encoded_bytes()).ok());
+    name.iter().for_each(|name| _ = rustix::thread::set_name(name));
+}
+
+/// The socket that a predecessor has passed on, as standard input.
+pub(crate) fn inherited_listener() -> io::Result<Option<TcpListener>> {
+    let input = io::stdin();
+    match rustix::net::sockopt::socket_acceptconn(&input) {
+        Ok(true) => Ok(Some(input.as_fd().try_clone_to_owned()?.into())),
+        Ok(false) | Err(_) => Ok(None),
+    }
+}
