@@ -32,6 +32,14 @@ More than 1,024 combinations are used too, if each spares eight rows. 80 keys of
 A scan's conditions lose their NOTs and truth tests before keys are sought (`plan/negation.rs`). That is not done while folding constants, which would also respell
 stored expressions. An OR may hold a subquery, a setting or a STABLE function, if that reads no column of the scan. Both now take as long as their twins, 0.2 to 0.6 ms.
 
+## Ranges, `ctid`s and staging tables
+
+| Statement | What it does now | Time, and its twin's |
+|---|---|---|
+| `booked <@ tstzrange($1, $2)` | The range's ends bound the key, and an open end is the type's least or greatest value. | 0.4 ms, 0.3 |
+| A purge by `ctid` | Up to 65,536 of them are read as keys, as an inverted index's matches are. | 2 to 3 ms, 2.8 |
+| A join with a table that has no committed row | If it is temporary, or the transaction has written it, it counts as that many rows, in three sizes. Any other still counts as large, since others may be filling it. | 0.7 ms, 0.2 |
+
 ## A batch of guarded inserts
 
 **Problem.** Each `INSERT ... WHERE NOT EXISTS` settled the last one's premises, took a snapshot and read its key: three round trips a row.
@@ -60,4 +68,11 @@ Our first build gained nothing: the statement still settled all premises as it b
 The calls run in turn, as ever. While all that they do is read, they share one snapshot, since no one can tell them from calls that took no time. A wrong guess
 costs only its read, and reads that were of use earn the right to make more. It serves AFTER triggers that are not deferred too.
 
+The checks of 1,200 lines take 45 ms, against 160. What is left is the calls' own work, with no one hot spot. So the batch still takes 2.4 times as long as without its checks, where PostgreSQL needs 1.5.
+
 **Left.** The rows behind an index's committed entries are still fetched call by call, and so are keys that are computed, such as `lower(NEW.name)`.
+
+## Not done: many old snapshots beside busy rows
+
+With about 70 readers, each at its own snapshot, a leaf whose rows all change runs out of its 512 KiB of old versions. Raising that only moves the edge, and makes each image
+of the page dearer. It wants old versions kept as differences, or apart from the page.

@@ -15,7 +15,7 @@ IN and EXISTS now count as the joins that PostgreSQL makes of them, and a join w
 still run, against 2,103 before, and none of the 1,917 others gets 55000. [The manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists the kinds. To close the gap would take PostgreSQL's planner.
 
 Aggregates, windows, sets of functions, WITH queries, numbers of another kind and calls that are never folded came next. In a draw of 3,000 that is mostly those, PostgreSQL 18 refuses 2,676.
-309 of them still run, against about 1,700 in `d6ca74a0`, and none of the other 324 gets 55000. We did not turn the rule round, and refuse unless we can rule the partition out:
+309 of them still run, against 1,729 in `d6ca74a0`, and none of the other 324 gets 55000. We did not turn the rule round, and refuse unless we can rule the partition out:
 that fails writes which PostgreSQL runs, while this lets through only writes of no such row.
 
 **Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`.

@@ -37,6 +37,14 @@ impl LockingPaces {
 }
 
 impl Transaction {
+    /// How many keys of a tree it has touched, unless that is more than `most`.
+    pub fn count_touched(&self, tree: TreeId, most: usize) -> Option<usize> {
+        let state = &mut *self.state();
+        let count = state.buffer.range(tree, &Default::default()).take(most + 1).count();
+        let has_spilled = state.spill.as_ref().is_some_and(|spill| spill.has_touched(tree));
+        (count <= most && !has_spilled).then_some(count)
+    }
+
     /// Locks many keys in few round trips, so that locking or inserting each costs no request. If the
     /// rows are wide it keeps only the first locks, so the caller must still lock each that it needs.
     pub async fn lock_ahead(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {

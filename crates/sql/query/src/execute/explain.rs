@@ -525,7 +525,7 @@ impl Printer<'_> {
         let (table, access) = (&scan.of.table, &scan.access);
         let only =
             if access.index.is_some_and(|index| scan.is_covered_by(index)) { " Only" } else { "" };
-        let index = match access.index.or(access.searches.first().map(|search| search.index)) {
+        let index = match access.index.or(access.searches.first().and_then(|search| search.index)) {
             Some(index) => Some(&table.indexes[index].name),
             None if !access.is_keyed() && !access.reverse => None,
             None => table.primary_key.as_ref().map(|key| &key.name),

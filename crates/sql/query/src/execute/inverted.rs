@@ -1,4 +1,4 @@
-//! Narrowing a scan down through inverted (GIN) indexes.
+//! Narrowing a scan down through inverted (GIN) indexes, or to a list of `ctid`s.
 //!
 //! A row must have all of some terms, and nothing says which of them is rare. So their lists are
 //! read side by side, in growing batches, until one ends. Its rows are then fetched and checked. If
@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use tidepool_base::{Key, KeyRange};
 use tidepool_catalog::Index;
 use tidepool_txn::Scanner;
-use tidepool_types::{Result, Search};
+use tidepool_types::{Result, Search, Value};
 
 use super::run::Run;
 use crate::Host;
-use crate::node::Scan;
+use crate::node::{Scan, TermSearch};
 
 const FIRST_ENTRIES: usize = 64;
 const MAX_ENTRIES: usize = 65_536;
@@ -34,8 +34,9 @@ pub(super) async fn narrow<'p>(
 ) -> Result<Option<Vec<Key>>> {
     let mut lists = Vec::new();
     for search in &scan.access.searches {
+        let Some(index) = search.index else { return addresses(search, run, host).await };
         let value = run.evaluate(host, &search.value).await?;
-        let tree = scan.of.table.indexes[search.index].tree;
+        let tree = scan.of.table.indexes[index].tree;
         let scanner =
             |term| run.view().scan(tree, KeyRange::with_prefix(Index::term_prefix(term)), false);
         let list = |unread| Candidates { unread, keys: BTreeSet::new() };
@@ -70,6 +71,28 @@ pub(super) async fn narrow<'p>(
         wanted = (wanted * 4).min(MAX_ENTRIES / 8);
     }
     Ok(None)
+}
+
+/// A `ctid` is its row's key.
+async fn addresses<'p>(
+    search: &'p TermSearch,
+    run: &mut Run<'p>,
+    host: &mut dyn Host,
+) -> Result<Option<Vec<Key>>> {
+    let mut values = Vec::new();
+    if let Some(id) = search.value.subquery().filter(|_| search.operator == "IN") {
+        let rows = run.subquery_rows(host, id).await?;
+        for row in 0..rows.whole.len().min(MAX_ENTRIES + 1) {
+            run.rest().await?;
+            values.push(run.budget.complete(|| rows.row(row)).await?[0].clone());
+        }
+    } else if let Value::Array(array) = run.evaluate(host, &search.value).await? {
+        values.extend(array.elements.iter().take(MAX_ENTRIES + 1).cloned());
+    }
+    // That of a row which has changed since the snapshot is longer than any key.
+    let keys = values.iter().filter_map(|it| it.as_bytes().ok());
+    let keys = BTreeSet::from_iter(keys.filter(|it| it.len() <= Key::MAX_BYTES).map(Key::from));
+    Ok((values.len() <= MAX_ENTRIES).then(|| keys.into_iter().collect()))
 }
 
 impl Candidates {

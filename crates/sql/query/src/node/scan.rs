@@ -93,7 +93,7 @@ pub struct Access {
     /// The choices have values from a sample of the rows, which the role may have no right to see.
     pub skips: bool,
     pub reverse: bool,
-    /// For a scan of the whole table: what an inverted index may narrow it down to. A worker does without.
+    /// For a scan of the whole table: what an inverted index or a list of `ctid`s may narrow it down to. A worker does without.
     #[serde(skip)]
     pub searches: Vec<TermSearch>,
 }
@@ -101,7 +101,8 @@ pub struct Access {
 /// The condition `part operator value`, over a part of an inverted index.
 #[derive(Clone, Debug)]
 pub struct TermSearch {
-    pub index: usize,
+    /// `None` for a list of `ctid`s. The value is then an array, or the whole of an `IN (SELECT ...)`.
+    pub index: Option<usize>,
     pub part: usize,
     pub operator: &'static str,
     pub value: Expr,

@@ -143,6 +143,18 @@ impl Planner<'_> {
                 settled: Vec::new(),
             });
         }
+        if let Some((search, rows)) = super::inverted::addresses(&matcher) {
+            candidates.push(Candidate {
+                access: Access { searches: vec![search], ..Access::default() },
+                estimate: Estimate {
+                    rows,
+                    cost: ROUND_TRIP_COST + rows * PAGE_COST,
+                    ordered: false,
+                },
+                share: (rows / self.estimator.rows_of(&scan.of)).min(0.99),
+                settled: Vec::new(),
+            });
+        }
         let narrowest = candidates.iter().map(|it| it.share).fold(1.0, f64::min);
         let share = self.estimator.selectivity(&conditions).min(narrowest);
         let rows = (share * self.estimator.rows_of(&scan.of)).max(1.0);

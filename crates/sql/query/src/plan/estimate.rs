@@ -13,7 +13,7 @@ use crate::evaluate::Inputs;
 use crate::expr::{Expr, Operation, Slot};
 use crate::node::{Bound, Kind, Node, Program, TableSlots};
 
-/// A table with no sample, or with no rows yet, is taken to be large.
+/// A table with no sample, or with no rows yet, is taken to be large, unless it is [staged](Evidence::staged).
 const UNKNOWN_TABLE_ROWS: f64 = 1_000_000.0;
 const EQUAL_SHARE: f64 = 0.005;
 /// Columns of one table tend to go together, so another equality says less than the first.
@@ -29,6 +29,8 @@ const COMMON_SHARE: f64 = 0.05;
 #[derive(Clone, Copy, Default)]
 pub struct Evidence<'a> {
     pub statistics: &'a [(ObjectId, Arc<Statistics>)],
+    /// About how many rows some tables have whose samples show none.
+    pub staged: &'a [(ObjectId, usize)],
     /// Those of one run. See `assumptions.rs`.
     pub values: Option<Values<'a>>,
     /// The plan is for this run alone, and worth trying any condition on the samples.
@@ -95,7 +97,9 @@ impl<'a> Estimator<'a> {
             let columns = match &node.kind {
                 Kind::Scan(scan) => {
                     let sample = evidence.of(scan.of.table.id).filter(|it| it.has_rows());
-                    let rows = sample.map_or(UNKNOWN_TABLE_ROWS, |it| it.rows);
+                    let staged = evidence.staged.iter().find(|it| it.0 == scan.of.table.id);
+                    let unsampled = staged.map_or(UNKNOWN_TABLE_ROWS, |it| it.1 as f64);
+                    let rows = sample.map_or(unsampled, |it| it.rows);
                     guarded.extend(scan.is_guarded.then_some(tables.len()));
                     return tables.push((scan.of.clone(), Cell::new(Knowledge { sample, rows })));
                 }

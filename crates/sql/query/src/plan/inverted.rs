@@ -1,10 +1,11 @@
-//! Finding the conditions that an inverted (GIN) index can help with.
+//! Finding the conditions that an inverted (GIN) index can help with, and those that name rows by `ctid`.
 
-use tidepool_types::Search;
+use tidepool_types::{KeyOrder, Search};
 
 use super::assumptions::Oracle;
+use super::keys::Matcher;
 use crate::expr::{Expr, Operation};
-use crate::node::{Scan, TermSearch};
+use crate::node::{KeyTerm, Scan, TermSearch};
 
 /// They stay in the scan's filter, and so keep whatever slots and subqueries they read alive.
 pub(super) fn searches(scan: &Scan, conditions: &[Expr], oracle: &Oracle<'_>) -> Vec<TermSearch> {
@@ -26,7 +27,7 @@ pub(super) fn searches(scan: &Scan, conditions: &[Expr], oracle: &Oracle<'_>) ->
                 is_fixed && Search::serves(operator, &part.data_type, part.operator_class.is_none())
             });
             found.extend(part.map(|part| TermSearch {
-                index: position,
+                index: Some(position),
                 part,
                 operator,
                 value: value.clone(),
@@ -34,6 +35,20 @@ pub(super) fn searches(scan: &Scan, conditions: &[Expr], oracle: &Oracle<'_>) ->
         }
     }
     found
+}
+
+/// The `ctid`s that the conditions allow, and about how many those are.
+pub(super) fn addresses(matcher: &Matcher<'_, '_>) -> Option<(TermSearch, f64)> {
+    let found = matcher.keys(&[(Expr::Slot(matcher.scan.of.key()), KeyOrder::ASCENDING)]);
+    let (operator, value) = match found.access.equal.into_iter().next()? {
+        KeyTerm::Value(value) => ("= ANY", Operation::Array.of([value])),
+        KeyTerm::AnyOf(array) => ("= ANY", array),
+        KeyTerm::AnyOfSubquery { id, .. } if matcher.subqueries[id].outputs.len() == 1 => {
+            ("IN", found.used[0].clone())
+        }
+        KeyTerm::AnyOfSubquery { .. } | KeyTerm::Null => return None,
+    };
+    Some((TermSearch { index: None, part: 0, operator, value }, found.ranges))
 }
 
 fn as_search(condition: &Expr) -> Option<(&'static str, &Expr, &Expr)> {

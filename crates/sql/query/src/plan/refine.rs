@@ -23,6 +23,8 @@ const TAILORED_FROM_COST: f64 = 100_000.0;
 const MAX_SAMPLED_TABLES: usize = 32;
 /// Of each partitioned table.
 const MAX_SAMPLED_PARTITIONS: usize = 32;
+/// A table that only this transaction has written counts as the first of these that it fits in.
+const STAGED_SIZES: [usize; 3] = [64, 1024, 16_384];
 /// How many plans a statement keeps, and how large the older ones may be in all.
 const MAX_PLANS: usize = 16;
 const MAX_OLDER_BYTES: usize = 256 << 10;
@@ -44,7 +46,8 @@ pub struct Refinement {
 struct Plans {
     known: Vec<(ObjectId, Arc<Statistics>)>,
     parallelism: crate::workers::Parallelism,
-    plans: Vec<(Arc<Plan>, Assumptions)>,
+    /// Each with its [`Evidence::staged`].
+    plans: Vec<(Arc<Plan>, Assumptions, Vec<(ObjectId, usize)>)>,
 }
 
 impl Refinement {
@@ -91,6 +94,22 @@ impl Refinement {
         })
     }
 
+    /// The tables that had no committed row, and that are temporary or that the transaction is filling. Like sizes come out the same.
+    fn staged(
+        &self,
+        known: &[(ObjectId, Arc<Statistics>)],
+        host: &dyn Host,
+    ) -> Vec<(ObjectId, usize)> {
+        let is_empty = |id| known.iter().any(|it| it.0 == id && it.1.rows == 0.0);
+        let empty = self.tables.iter().filter(|it| is_empty(it.id) && it.partition.is_none());
+        let size_of = |table: &Arc<Table>| {
+            let own = host.transaction().count_touched(table.tree, STAGED_SIZES[2])?;
+            let size = STAGED_SIZES.into_iter().find(|&size| own <= size)?;
+            (own > 0 || table.is_temporary()).then_some((table.id, size))
+        };
+        empty.filter_map(size_of).collect()
+    }
+
     /// The best plan for one run of `first`.
     pub async fn plan(
         &self,
@@ -100,6 +119,7 @@ impl Refinement {
     ) -> Result<Arc<Plan>> {
         let cache = host.catalog_session().cache();
         let mut known = cache.statistics_of_all(&self.tables).await;
+        let staged = if self.is_join { self.staged(&known, host) } else { Vec::new() };
         let latest = &mut *self.latest.lock();
         let parallelism = host.parallelism();
         let is_same = latest.parallelism == parallelism
@@ -118,20 +138,25 @@ impl Refinement {
         let replan = |is_tailored| {
             first.replanned(
                 &self.bound,
-                Evidence { statistics: known, values: Some(values), is_tailored, parallelism },
+                Evidence {
+                    statistics: known,
+                    staged: &staged,
+                    values: Some(values),
+                    is_tailored,
+                    parallelism,
+                },
             )
         };
-        let plan = match plans.iter().find(|it| it.1.hold_for(values)) {
+        let plan = match plans.iter().find(|it| it.2 == staged && it.1.hold_for(values)) {
             Some(kept) => kept.0.clone(),
             None => {
-                let new = replan(false)?;
+                let (plan, assumptions) = replan(false)?;
                 while plans.len() >= MAX_PLANS
                     || plans.iter().map(|it| it.0.size_bytes()).sum::<usize>() > MAX_OLDER_BYTES
                 {
                     plans.remove(0);
                 }
-                let plan = new.0.clone();
-                plans.push(new);
+                plans.push((plan.clone(), assumptions, staged.clone()));
                 plan
             }
         };

@@ -1,10 +1,10 @@
-//! Bounds on a column that is compared as a wider type, as in `booked >= now() - interval '30 days'`.
+//! Bounds on a column that is compared as a wider type, as in `booked >= now() - interval '30 days'`, or with a range.
 //!
 //! The comparison casts the column, which no index has. So it is given bounds in the column's own type that
 //! **every row which meets the comparison lies within**. They choose keys and partitions, and the comparison
 //! still decides each row.
 
-use tidepool_types::{Cast, CastContext, Comparison, Context, Result, Type, Value};
+use tidepool_types::{Cast, CastContext, Comparison, Context, RangeType, Result, Type, Value};
 
 use crate::expr::{Expr, Operation};
 use crate::node::TableSlots;
@@ -40,16 +40,41 @@ pub(super) fn narrow_bounds(conditions: &[Expr], of: &TableSlots) -> Vec<Expr> {
             bounds.push(Operation::Compare(inclusive).of([column.clone(), bound]));
         }
     }
+    for (own, range, subtype) in conditions.iter().filter_map(containment) {
+        let is_own = |expr: &Expr| expr.reads(|slot| of.contains(slot));
+        if is_own(own) && !is_own(range) && range.is_plain() {
+            bounds.extend([GreaterOrEqual, LessOrEqual].map(|side| {
+                let bound = Operation::Narrow(Box::new(subtype.clone()), side).of([range.clone()]);
+                Operation::Compare(side).of([own.clone(), bound])
+            }));
+        }
+    }
     bounds
+}
+
+/// Of `value <@ range`, for a built-in type of range or multirange.
+fn containment(condition: &Expr) -> Option<(&Expr, &Expr, Type)> {
+    let Expr::Apply(Operation::Function(operator), sides) = condition else { return None };
+    let at = ["<@", "@>"].iter().position(|it| *it == operator.name)?;
+    match (&operator.arguments[at], &operator.arguments[1 - at]) {
+        (Type::Range(_) | Type::Multirange(_), _) => None,
+        (_, Type::Range(of) | Type::Multirange(of)) if !matches!(of, RangeType::Defined(_)) => {
+            Some((&sides[at], &sides[1 - at], of.subtype()))
+        }
+        _ => None,
+    }
 }
 
 fn is_upper(test: Comparison) -> bool {
     matches!(test, Comparison::Less | Comparison::LessOrEqual)
 }
 
-/// An inclusive bound on the values of type `to` that pass `test` against `value` once they are widened.
+/// An inclusive bound on the values of type `to` that pass `test` against `value` once they are widened, or that lie in it.
 pub fn narrowed(value: &Value, to: &Type, test: Comparison, context: &Context) -> Result<Value> {
     let is_upper = is_upper(test);
+    if let Ok(ranges) = value.as_ranges() {
+        return ranges.limit(is_upper, context);
+    }
     let step = match test {
         Comparison::Less => -1,
         Comparison::Greater => 1,

@@ -136,6 +136,50 @@ fn negations_and_subqueries_hide_no_key() {
 }
 
 #[test]
+fn a_range_bounds_a_key() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (day DESC)"]);
+    for (condition, rows) in [
+        ("id <@ int4range(5, 8)", 3),
+        ("id <@ int4range(NULL, 3, '(]')", 3),
+        ("int4range(39999, NULL) @> id", 2),
+        ("id <@ '{[1,3), [9,10)}'::int4multirange", 3),
+        ("id <@ int4range(5, 5)", 0),
+        ("id <@ $1::int4range", 0),
+        ("day <@ daterange(NULL, '2020-01-03')", 19),
+        ("day <@ daterange('2030-12-13', NULL, '()')", 1),
+    ] {
+        let parameters: &[_] = if condition.contains('$') { &["NULL"] } else { &[] };
+        ledger.reads_little(&format!("SELECT at FROM entries WHERE {condition}"), parameters, rows);
+    }
+}
+
+#[test]
+fn a_ctid_names_its_row() {
+    let mut ledger = Ledger::with(&["CREATE INDEX ON entries (day)"]);
+    let oldest = "SELECT ctid FROM entries WHERE day < '2020-03-01' ORDER BY day LIMIT";
+    for (rest, rows) in [
+        (format!("WHERE ctid IN ({oldest} 3)"), 3),
+        (format!("WHERE ctid = ANY (ARRAY({oldest} 3))"), 3),
+        (format!("WHERE ctid = ({oldest} 1)"), 1),
+        (format!("WHERE ctid = ({oldest} 0)"), 0),
+        (format!("WHERE ctid IN ({oldest} 3) AND account < 0"), 0),
+        (format!("USING ({oldest} 2) old WHERE entries.ctid = old.ctid"), 2),
+    ] {
+        ledger.reads_little(&format!("DELETE FROM entries {rest}"), &[], rows);
+    }
+}
+
+#[test]
+fn a_table_that_the_transaction_has_filled_starts_a_join() {
+    let mut ledger = Ledger::with(&["CREATE TABLE changes (id int, account int)"]);
+    ledger.connection.rows("BEGIN");
+    ledger.connection.rows("INSERT INTO changes SELECT n * 1013, n FROM generate_series(1, 20) n");
+    let join = "SELECT day FROM entries e JOIN changes c ON e.id = c.id";
+    ledger.reads_little(join, &[], 20);
+    ledger.reads_little("SELECT day FROM entries WHERE id IN (SELECT id FROM changes)", &[], 20);
+}
+
+#[test]
 fn bound_lists_serve_several_parts_of_a_key() {
     let mut ledger = Ledger::with(&["CREATE INDEX ON entries (sent, status, at)"]);
     let times = "{2020-01-02, 2020-01-03, NULL, 2020-01-03}";

@@ -255,6 +255,25 @@ impl Ranges {
         Ranges { of: of.clone(), is_multiple: true, spans }
     }
 
+    /// A value of its subtype that none in it lies beyond, on one side. NULL if it is empty, or that is not known.
+    pub fn limit(&self, is_upper: bool, context: &Context) -> Result<Value> {
+        let Some(hull) = self.hull() else { return Ok(Value::Null) };
+        let edge = if is_upper { hull.upper } else { hull.lower };
+        match (edge.value(), &self.of) {
+            (Some(value), _) => Ok(value.clone()),
+            (None, RangeType::Int4 | RangeType::Int8) => {
+                Ok(Value::Int(if is_upper { i64::MAX } else { i64::MIN }))
+            }
+            (None, RangeType::Defined(_)) => Ok(Value::Null),
+            (None, RangeType::Numeric) if is_upper => Value::parse("NaN", &Type::NUMERIC, context),
+            (None, of) => Value::parse(
+                if is_upper { "infinity" } else { "-infinity" },
+                &of.subtype(),
+                context,
+            ),
+        }
+    }
+
     /// From its first edge to its last.
     pub(crate) fn hull(&self) -> Option<Span> {
         Some(Span {
