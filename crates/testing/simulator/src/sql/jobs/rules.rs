@@ -1,5 +1,7 @@
 //! Writes that the schema must turn down, whoever sends them and whatever has been defined since.
 
+use tidepool_base::Shortcut;
+
 use crate::sql::client::{Client, Result};
 use crate::sql::connection::Statement;
 
@@ -42,6 +44,13 @@ impl Client {
         let legs =
             [(1, 5), (2, gap - 5)].map(|(leg, amount)| format!("book({booking}, {leg}, {amount})"));
         let statements = match self.random.below(3) {
+            // The last of many bookings has the gap.
+            0 if Shortcut::Foresight.is_on() => [(1, 5), (2, -5)].map(|(leg, amount)| {
+                format!(
+                    "insert into legs select -10 * {booking} - n, {leg}, \
+                     {amount} + (n + {leg}) / 11 * {gap} from generate_series(0, 9) n"
+                )
+            }),
             0 => legs.map(|leg| format!("select {leg}")),
             1 => [format!("select {}", legs.join(", ")), "select 1".to_owned()],
             _ => {

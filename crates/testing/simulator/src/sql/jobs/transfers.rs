@@ -1,5 +1,7 @@
 //! One transfer, spelt in the ways that applications spell it, and the queue of its messages.
 
+use tidepool_base::Shortcut;
+
 use crate::sql::client::{Client, Result};
 use crate::sql::connection::{NULL, Reply, Rows, Statement, sql};
 use crate::sql::history::{Account, Deed, Leg, Outcome};
@@ -32,7 +34,13 @@ impl Client {
         let request =
             self.intend(Deed::Transfer { legs: legs.clone(), has_entries, leaves_message });
 
-        let record = "insert into transfers (request, src, dst) values ($1, $2, $3)";
+        let record = match Shortcut::GuardedInserts.is_on() && request % 2 == 0 {
+            true => {
+                "insert into transfers (request, src, dst) select $1::bigint, $2::int, $3::int \
+                 where not exists (select from transfers where request = $1)"
+            }
+            false => "insert into transfers (request, src, dst) values ($1, $2, $3)",
+        };
         let record = sql(record, [request, legs[0].account, legs[1].account]);
         let mut statements = match style {
             Function => vec![call(SPELLINGS[request as usize % SPELLINGS.len()], request, &legs)],
@@ -170,10 +178,14 @@ impl Client {
     }
 
     pub(super) async fn deliver(&mut self) -> Result {
-        const OLDEST: &str = "select id from outbox order by id limit 1 for update skip locked";
         let delivery = self.intend(Deed::Deliver { message: None });
+        let is_sifted = Shortcut::SiftedQueues.is_on() && delivery % 2 == 0;
+        let oldest = format!(
+            "select id from outbox {}order by id limit 1 for update skip locked",
+            if is_sifted { "where request >= 0 " } else { "" }
+        );
         let take = format!(
-            "with taken as (delete from outbox where id = ({OLDEST}) returning request) \
+            "with taken as (delete from outbox where id = ({oldest}) returning request) \
              insert into sent select $1, request from taken returning request"
         );
         let take = sql(take, [delivery]);
