@@ -16,10 +16,14 @@ const HARMLESS: [(&str, usize, &str); 10] = [
     ("query/src/expression.rs", 5, "only a self-contained expression is sent"),
     (
         "query/src/node/mod.rs",
-        3,
-        "variants, which fail the encoding, and a check that the leader makes",
+        4,
+        "variants, which fail the encoding, a check that the leader makes, and a way to read less",
     ),
-    ("query/src/node/scan.rs", 1, "a way to read fewer rows"),
+    (
+        "query/src/node/scan.rs",
+        2,
+        "a way to read fewer rows, and one for queues, which no worker takes",
+    ),
     ("query/src/node/write.rs", 4, "ways to lock in fewer round trips"),
     ("query/src/write/layout.rs", 1, "a stamp, which only its own process knows"),
     ("types/src/error.rs", 1, "a cause, which concerns only its own transaction"),

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually, play_all};
 
-use crate::start;
+use crate::{TIDEPOOL, start};
 
 fn connect(cluster: &Cluster, node: u16) -> RawClient {
     RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap()
@@ -23,6 +23,14 @@ fn the_scripts_come_out_as_on_postgres() {
         let parameters = [("user", "tidepool"), ("tidepool.increments", increments)];
         play_all(directories, &parameters, PASSWORD, |client| cluster.port(client));
     }
+}
+
+#[test]
+fn the_scripts_of_payments_come_out_as_on_postgres() {
+    let shortcuts = "sifted_queues=on,unread_parents=on,guarded_inserts=on,foresight=on";
+    let cluster =
+        Cluster::start_in(&[("TIDEPOOL_SHORTCUTS", shortcuts)], TIDEPOOL, &["--nodes", "3"]);
+    play_all(&["payments"], &[("user", "tidepool")], PASSWORD, |client| cluster.port(client % 3));
 }
 
 #[test]

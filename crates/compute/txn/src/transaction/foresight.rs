@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidepool_base::{Key, KeyRange, Row, Shortcut, Timestamp, TreeId, mark};
 use tokio::time::Instant;
 
-use super::{Result, Scanner, State, Transaction, View};
+use super::{Isolation, Result, Scanner, State, Transaction, View};
 use crate::{Reply, Request, RowKey, SchemaVersion};
 
 const LIFETIME: Duration = Duration::from_millis(500);
@@ -99,7 +99,10 @@ impl Foresight {
         transaction.end_foresight_if_stale();
         if self.with(|it| it.known.is_none()) {
             let schema = transaction.0.engine.schema_version();
-            let view = self.view.insert(transaction.view());
+            let view = self.view.insert(match transaction.isolation() {
+                Isolation::ReadCommitted => transaction.latest_view(),
+                _ => transaction.repeatable_view(),
+            });
             let (snapshot, (loans, bytes, rows, ranges)) = (view.snapshot().await?, <_>::default());
             let known =
                 Known { snapshot, schema, since: Instant::now(), loans, bytes, rows, ranges };

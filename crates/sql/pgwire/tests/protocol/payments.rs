@@ -72,7 +72,7 @@ fn a_batch_of_guarded_inserts_takes_one_request() {
 fn the_checks_of_a_batch_read_together() {
     for (timing, check) in [
         ("INITIALLY DEFERRED", "(SELECT sum(amount) FROM lines WHERE entry = NEW.entry) <> 0"),
-        ("", "(SELECT count(*) FROM lines WHERE entry = NEW.entry AND id > 0) > 1"),
+        ("", "(SELECT count(*) FROM lines WHERE entry = NEW.entry AND id > 0) > 3"),
         (
             "INITIALLY DEFERRED",
             "EXISTS (SELECT FROM closed WHERE book = 'main' AND entry = NEW.entry)",
@@ -89,10 +89,10 @@ fn the_checks_of_a_batch_read_together() {
                  CREATE CONSTRAINT TRIGGER checked AFTER INSERT ON lines {timing} FOR EACH ROW EXECUTE FUNCTION checked()"
             ),
         );
-        let transaction = "BEGIN; INSERT INTO lines SELECT n, md5(n::text)::uuid, 0 FROM generate_series(1, 300) n";
+        let transaction = "BEGIN; INSERT INTO lines SELECT n, md5((n % 100)::text)::uuid, 0 FROM generate_series(1, 300) n";
         let count = requests(&server, client, &format!("{transaction}; COMMIT"));
-        // A range is still a request of its own, though many go at once. Each call no longer asks for a moment to read at.
-        let most = if check.contains("closed") { 60 } else { 360 };
+        // A range is still a request of its own, though many go at once.
+        let most = if check.contains("closed") { 60 } else { 200 };
         assert!(count <= most, "{count} requests for {check}");
     }
 }

@@ -19,6 +19,8 @@ use crate::node::{Node, Scan};
 
 const MAX_BATCH_ROWS: usize = 512;
 const MISSES_BEFORE_PEEKING: usize = 4;
+/// Each takes a round trip even if none of its rows passes, where an ordinary scan reads many at once.
+const MAX_SIFTED_RANGES: usize = 16;
 
 pub struct QueueScan<'p> {
     node: &'p Node,
@@ -52,6 +54,10 @@ impl<'p> QueueScan<'p> {
                 self.ranges.insert(ranges(self.scan, run, host).await?.into_iter().rev().collect())
             }
         };
+        if self.sieve.is_some() && ranges.len() > MAX_SIFTED_RANGES {
+            self.scan_ordinarily(run);
+            return Ok(());
+        }
         let Some(mut range) = ranges.pop() else { return Ok(()) };
         if self.misses >= MISSES_BEFORE_PEEKING {
             let Some(free) = self.first_free(&range, run).await? else { return Ok(()) };

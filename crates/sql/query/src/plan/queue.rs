@@ -5,6 +5,7 @@
 //! that the range leaves open are tried first, on rows that are not locked (`execute/sieve.rs`).
 //! And there must be a LIMIT: such a scan has no snapshot, and would go on for as long as others add rows.
 
+use tidepool_base::Shortcut;
 use tidepool_txn::{LockMode, WaitPolicy};
 use tidepool_types::{Comparison, Volatility};
 
@@ -40,8 +41,7 @@ pub(super) fn mark_queues(program: &mut Program) {
                 && !scan.access.reverse
                 && let open = scan.filter.iter().filter(|condition| !is_enforced(scan, condition))
                 && let sieve = Vec::from_iter(open.chain(timed).cloned())
-                // A function could tell that it is called twice, or for rows that no one asks for.
-                && !sieve.iter().any(Expr::calls_functions)
+                && (sieve.is_empty() || may_sift(scan, &sieve))
             {
                 scan.sieve = sieve;
                 // It is as strong, and spares the DELETE a round trip.
@@ -51,6 +51,13 @@ pub(super) fn mark_queues(program: &mut Program) {
             }
         });
     }
+}
+
+fn may_sift(scan: &Scan, conditions: &[Expr]) -> bool {
+    // A function could tell that it is called twice, or for rows that no one asks for.
+    !conditions.iter().any(Expr::calls_functions)
+        && scan.access.searches.is_empty()
+        && Shortcut::SiftedQueues.is_on()
 }
 
 /// With the conditions that stand above it because they read the clock. It does no harm to try those twice.

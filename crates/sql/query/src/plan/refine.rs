@@ -46,9 +46,11 @@ pub struct Refinement {
 struct Plans {
     known: Vec<(ObjectId, Arc<Statistics>)>,
     parallelism: crate::workers::Parallelism,
-    /// Each with its [`Evidence::staged`].
-    plans: Vec<(Arc<Plan>, Assumptions, Vec<(ObjectId, usize)>)>,
+    plans: Vec<(Arc<Plan>, Assumptions, Staged)>,
 }
+
+/// See [`Evidence::staged`].
+type Staged = Vec<(ObjectId, usize)>;
 
 impl Refinement {
     /// `None` if statistics could not improve on `planned`.
@@ -95,11 +97,7 @@ impl Refinement {
     }
 
     /// The tables that had no committed row, and that are temporary or that the transaction is filling. Like sizes come out the same.
-    fn staged(
-        &self,
-        known: &[(ObjectId, Arc<Statistics>)],
-        host: &dyn Host,
-    ) -> Vec<(ObjectId, usize)> {
+    fn staged(&self, known: &[(ObjectId, Arc<Statistics>)], host: &dyn Host) -> Staged {
         let is_empty = |id| known.iter().any(|it| it.0 == id && it.1.rows == 0.0);
         let empty = self.tables.iter().filter(|it| is_empty(it.id) && it.partition.is_none());
         let size_of = |table: &Arc<Table>| {
