@@ -13,6 +13,7 @@ All but the chosen ones were weighed on paper.
 | What ends the writes? | Ending the sessions, and waiting for the commits that they left. After 2 s, all nodes join again instead. | A closed epoch in the sequencer: a test on every commit's path. Always joining again: a recovery inside the pause. |
 | When does the old site become a standby? | Before its handover is stored. One turn in its own cluster then decides between that and an undo. | After: an undo could not tell without the place whether the handover was there. |
 | How do ids stay apart? | The standby keeps its shards' numbers 256 ahead. The old site's nodes join again after the handover, outside the pause. That also drops its prepared transactions' locks and its sequences' stocks. | At the promotion, as an unpaired standby does: a cold start, which took 20 s at 3 TB. |
+| How do slots come along? | Once, after the last commit: the slots and the unconfirmed stream, in one file, and then in one commit. All lasting slots do, so no slot stores a flag. | Archiving the stream all the time: it is many times the size of the log, and the capture would have to wait for the place. That is what a disaster would need. |
 | How does a site come back closed? | Nodes start uncleared, in memory, and clear each other. | A lease from the place: the bank would stop whenever the backup is away. |
 
 **Wrong guesses.** That a closing site could carry the standby's mark as it is. A recovery in that time would not give prepared transactions their locks again, while old sessions still wrote. So the mark has a second form.
@@ -30,6 +31,6 @@ It was written after the code, and found no fault. It fails without each of six 
 
 ## What is left
 
-- Slots don't come along, so `failover` is still refused, and a step-down is refused while there are any.
+- Slots don't outlast a lost site, and a slot that is far behind holds a step-down up.
 - A site that was deposed needs a new cluster, even if it has no commit of its own.
 - A sequence with few values left can't skip all that the lost site may have drawn.

@@ -43,9 +43,7 @@ pub use margin::Healing;
 pub use metrics::Histogram;
 pub use node::run_node;
 pub use operate::{accept_loss, drain, turn_shortcuts, upgrade};
-pub use operator::{
-    Basis, Mark, Operator, Overlap, Piece, Shipped, Turn, pairing_row, standby_time,
-};
+pub use operator::{Basis, Mark, Operator, Overlap, Piece, Shipped, Turn, standby_time};
 pub use options::{
     ClusterOptions, InitOptions, NodeOptions, Relaying, StoreOptions, address, cluster_id,
 };
@@ -61,5 +59,6 @@ pub use status::{
 pub use store::{Fingerprint, Recorder, run_store};
 pub use store_links::StoreLinks;
 pub use tidepool_base::ClusterId;
+pub use tidepool_feed::{Arrival, Luggage};
 pub use tidepool_store::Lane;
 pub use watcher::run_watcher;

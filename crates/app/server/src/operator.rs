@@ -12,6 +12,7 @@ use tidepool_base::{
     Change, ClusterId, Epoch, Incarnation, Key, KeyRange, RowBatch, StoreId, Timestamp, TreeId,
 };
 use tidepool_catalog::{Inventory, ObjectId, Verifier};
+use tidepool_feed::{Arrival, Luggage};
 use tidepool_membership::{Command, State};
 use tidepool_net::{Dialer, Greeting, NetError, Party, Secret, Service};
 use tidepool_node::{HotPage, LogExcerpt, QueuedRow};
@@ -80,6 +81,12 @@ pub(crate) enum Task {
     Clear(Epoch),
     /// `bool`
     IsCleared,
+    /// What [`Luggage::weigh`] gives.
+    WeighSlots,
+    /// [`Luggage`]
+    PackSlots,
+    /// `()`
+    UnpackSlots(Arc<Luggage>, Arrival),
 }
 
 /// What `backup --follow` keeps telling every node.
@@ -147,11 +154,6 @@ pub struct Mark {
 /// The row in which a standby keeps the time that it shows, in microseconds since 1970.
 pub fn standby_time() -> RowKey {
     RowKey { tree: TreeId::RESTORE_STATE, key: b"time shown"[..].into() }
-}
-
-/// While this row is there, the cluster is one of some sites that were paired on purpose.
-pub fn pairing_row() -> RowKey {
-    RowKey { tree: TreeId::RESTORE_STATE, key: b"pairing"[..].into() }
 }
 
 /// A holder of the cluster's secret.
@@ -386,6 +388,24 @@ impl Operator {
         let members = self.view_of_nodes().await?.members;
         let telling = members.iter().map(|it| self.ask(it, Task::Clear(epoch), READ_PATIENCE));
         futures_util::future::try_join_all(telling).await.map(|_: Vec<()>| ())
+    }
+
+    /// See [`Luggage::weigh`].
+    pub async fn weigh_slots(&self) -> Result<Option<(u64, String)>, ServerError> {
+        self.ask_any(Task::WeighSlots).await
+    }
+
+    pub async fn pack_slots(&self) -> Result<Luggage, ServerError> {
+        self.ask_next(Task::PackSlots, TURN_PATIENCE).await
+    }
+
+    /// See [`Luggage::unpack`].
+    pub async fn unpack_slots(
+        &self,
+        luggage: Arc<Luggage>,
+        arrival: Arrival,
+    ) -> Result<(), ServerError> {
+        self.ask_next(Task::UnpackSlots(luggage, arrival), TURN_PATIENCE).await
     }
 
     pub async fn is_cleared(&self) -> Result<bool, ServerError> {

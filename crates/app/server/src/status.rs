@@ -24,7 +24,7 @@ use crate::{ClusterOptions, Histogram, ServerError, advice};
 pub(crate) const OLDEST_PREPARED: &str = "oldest_prepared_transaction_seconds";
 /// A transaction manager that is at work decides within moments.
 const OVERDUE_PREPARED_SECONDS: u64 = 60;
-pub(crate) const UNCLEARED: &str = "site_uncleared";
+pub(crate) const SITE_CLOSED: &str = "site_closed";
 pub(crate) const SPOOL_BYTES: &str = "spool_bytes";
 pub(crate) const SPOOL_PERCENT: &str = "spool_budget_percent";
 pub(crate) const SPOOL_STANDSTILL: &str = "archive_standstill_seconds";
@@ -307,9 +307,9 @@ fn about_prepared_transactions(nodes: &[Reached<NodeStatus>]) -> Option<String> 
 }
 
 fn about_archives(nodes: &[Reached<NodeStatus>]) -> Option<String> {
-    if highest(nodes, UNCLEARED)? > 0 {
+    if highest(nodes, SITE_CLOSED)? > 0 {
         return Some(
-            "this paired site takes no writes, since the other may have taken over; start its backup, and see that one's log".to_owned(),
+            "this paired site takes no writes, since it is stepping down or another may have taken over; see that its backup runs, and its log".to_owned(),
         );
     } else if highest(nodes, ARCHIVE_GAPS)? > 0 {
         return Some(

@@ -16,6 +16,11 @@ pub const CATALOG_TREES: [TreeId; 6] =
 
 pub const RESTORE_STATE: TreeId = TreeId::RESTORE_STATE;
 
+/// While this row is there, the cluster is one of some sites that were paired on purpose.
+pub fn pairing_row() -> RowKey {
+    RowKey { tree: RESTORE_STATE, key: b"pairing"[..].into() }
+}
+
 /// What a standby must close to make these changes. Its users only read, so as at the first site they are
 /// kept out only of what they could not go on reading.
 pub async fn table_locks_of_changes(

@@ -86,7 +86,8 @@ pub use feed::{
 };
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
-    CATALOG_TREES, Inventory, RESTORE_STATE, object_in, standby_mark, table_locks_of_changes,
+    CATALOG_TREES, Inventory, RESTORE_STATE, object_in, pairing_row, standby_mark,
+    table_locks_of_changes,
 };
 pub use layout::{EntryList, IndexEntry};
 pub use live_trees::{Listed, LiveTrees, trees_named_by};

@@ -8,6 +8,7 @@ mod capture;
 mod decode;
 mod event;
 mod fork;
+mod luggage;
 mod reader;
 mod record;
 mod segments;
@@ -20,6 +21,7 @@ use std::sync::OnceLock;
 
 pub use capture::{Capture, Cluster, LoggedChange, Parcel};
 pub use decode::{Message, Messages, Options, Presentation};
+pub use luggage::{Arrival, Luggage};
 pub use reader::Reader;
 pub use segments::{Lsn, current_position, stored_position};
 pub use slots::{HeldSlot, MAX_SLOTS, NewSlot, Plugin, Progress, Sender, Slot};

@@ -114,6 +114,16 @@ impl Slot {
         self.loss.as_deref().or((self.generation != state.generation).then_some(&state.loss))
     }
 
+    /// What the feed must follow for those of the slots that can be read.
+    pub(crate) fn scopes(slots: &[Slot], state: &FeedState) -> BTreeMap<ObjectId, Scope> {
+        let mut scopes = BTreeMap::new();
+        for slot in slots.iter().filter(|slot| slot.loss(state).is_none()) {
+            let scope = scopes.entry(slot.definition.database).or_insert(Scope::Published);
+            *scope = slot.definition.plugin.scope().max(*scope);
+        }
+        scopes
+    }
+
     pub(crate) fn check_whole(&self, state: &FeedState) -> Result<()> {
         let Some(reason) = self.loss(state) else { return Ok(()) };
         let name = &self.definition.name;
@@ -159,11 +169,8 @@ pub(crate) async fn amend(
     let change = own.as_ref().map_or(Change::Delete, |slot| Change::Put(slot.to_row()));
     let mut writes = vec![Write { row: Slot::key(name), change, claim: Premise::Held }];
 
-    state.scopes = BTreeMap::new();
-    for slot in slots.iter().chain(&own).filter(|slot| slot.loss(&old).is_none()) {
-        let scope = state.scopes.entry(slot.definition.database).or_insert(Scope::Published);
-        *scope = slot.definition.plugin.scope().max(*scope);
-    }
+    slots.extend(own);
+    state.scopes = Slot::scopes(&slots, &old);
     if state.scopes != old.scopes {
         state.revision += 1;
         writes.push(put(FeedState::key(), &state));
@@ -183,17 +190,23 @@ pub struct HeldSlot {
 impl HeldSlot {
     /// `None` if another session has it.
     async fn lock(engine: &Rc<dyn Engine>, name: &str, pauses: usize) -> Result<Option<HeldSlot>> {
-        let (lock, key) = (Errand::begin(engine)?, FeedKey::SlotUser.of(name.as_bytes()));
+        let (held, key) =
+            (HeldSlot::unlocked(engine, name)?, FeedKey::SlotUser.of(name.as_bytes()));
         for _ in 0..pauses {
-            if lock.lock_all(vec![key.clone()], LockMode::Update, WaitPolicy::Skip).await?[0]
+            if held.lock.lock_all(vec![key.clone()], LockMode::Update, WaitPolicy::Skip).await?[0]
                 .is_some()
             {
-                let (engine, name) = (engine.clone(), name.to_owned());
-                return Ok(Some(HeldSlot { engine, name, id: Cell::new(None), lock }));
+                return Ok(Some(held));
             }
             pause().await?;
         }
         Ok(None)
+    }
+
+    /// Only for reading a slot that no one else can use.
+    pub(crate) fn unlocked(engine: &Rc<dyn Engine>, name: &str) -> Result<HeldSlot> {
+        let lock = Errand::begin(engine)?;
+        Ok(HeldSlot { engine: engine.clone(), name: name.to_owned(), id: Cell::new(None), lock })
     }
 
     /// It has no starting point yet: see [`Self::await_earlier_writers`].

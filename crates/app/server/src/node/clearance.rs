@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidepool_base::Epoch;
-use tidepool_catalog::{Errand, standby_mark};
+use tidepool_catalog::{Errand, pairing_row, standby_mark};
 use tidepool_pgwire::Clearance;
 use tidepool_txn::{Engine, closed_mark};
 use tokio::time::{Instant, sleep};
@@ -19,7 +19,6 @@ use super::standby::end_stale_sessions;
 use super::tasks::Outcome;
 use crate::admin::ask_member;
 use crate::operator::Task;
-use crate::pairing_row;
 
 const RETRY: Duration = Duration::from_millis(5);
 const ASKING_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,6 +64,10 @@ async fn epoch_in_doubt(engine: &Rc<dyn Engine>) -> Outcome<Option<Epoch>> {
 }
 
 impl Process {
+    pub(super) fn is_site_closed(&self) -> bool {
+        *self.is_closed.lock() || self.clients.sessions().clearance() == Clearance::Withheld
+    }
+
     async fn has_cleared_peer(&self) -> bool {
         let members = self.view().members;
         let peers = members.iter().filter(|it| it.name != self.options.name);

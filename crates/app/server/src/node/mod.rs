@@ -98,6 +98,8 @@ pub(crate) struct Process {
     ways_back: Mutex<feed::WaysBack>,
     /// No other site had taken over when this epoch began.
     cleared_through: Mutex<Option<tidepool_base::Epoch>>,
+    /// For the status: whether the site was stepping down or deposed at the last look.
+    is_closed: Mutex<bool>,
     spool: Mutex<spool::Gauges>,
     /// Whether the last batch that it made had nothing but ticks.
     was_spool_idle: Mutex<bool>,
@@ -232,6 +234,7 @@ impl Process {
             prepared: Mutex::default(),
             ways_back: Mutex::default(),
             cleared_through: Mutex::default(),
+            is_closed: Mutex::default(),
             spool: Mutex::default(),
             was_spool_idle: Mutex::default(),
             followers: Mutex::default(),

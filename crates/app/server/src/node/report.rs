@@ -156,11 +156,9 @@ impl Process {
             ),
             (crate::status::ARCHIVE_GAPS, "Archives whose commits have been given up.", spool.gaps),
             (
-                crate::status::UNCLEARED,
-                "1 while a paired site takes no writes after a full stop.",
-                u64::from(
-                    self.clients.sessions().clearance() == tidepool_pgwire::Clearance::Withheld,
-                ),
+                crate::status::SITE_CLOSED,
+                "1 while a paired first site takes no writes.",
+                self.is_site_closed().into(),
             ),
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),

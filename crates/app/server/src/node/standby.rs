@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tidepool_base::Field;
 use tidepool_catalog::{Errand, standby_mark};
-use tidepool_txn::Engine;
+use tidepool_txn::{Engine, closed_mark};
 use tokio::time::{sleep, timeout};
 
 use super::Process;
@@ -17,8 +17,9 @@ const RETRY: Duration = Duration::from_millis(20);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) async fn end_stale_sessions(process: &Process, errand: Errand) -> Outcome<()> {
-    let is_standby = errand.read(standby_mark(), None).await?.is_some();
-    process.clients.sessions().end_stale(is_standby);
+    let mark = errand.read(standby_mark(), None).await?;
+    process.clients.sessions().end_stale(mark.is_some());
+    *process.is_closed.lock() = mark == Some(closed_mark());
     Ok(())
 }
 
@@ -27,7 +28,8 @@ pub(super) async fn review_at_each_join(process: Arc<Process>, engine: Rc<dyn En
     let mut incarnations = process.watched.subscribe();
     let review = async || end_stale_sessions(&process, Errand::begin(&engine)?).await;
     while incarnations.changed().await.is_ok() {
-        while process.clients.sessions().count() > 0 && review().await.is_err() {
+        let matters = || process.clients.sessions().count() > 0 || *process.is_closed.lock();
+        while matters() && review().await.is_err() {
             sleep(RETRY).await;
         }
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidepool_base::{Incarnation, Key, KeyRange, Moment, RowBatch, TreeId};
-use tidepool_catalog::{Errand, FeedState, Inventory};
+use tidepool_catalog::{Errand, Inventory};
+use tidepool_feed::Luggage;
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
 use tidepool_pgwire::{Clearance, Worker};
@@ -118,6 +119,17 @@ pub(super) async fn perform(
             *cleared.lock() = earlier.max(Some(epoch));
             reply(link, Ok(())).await
         }
+        Task::WeighSlots => {
+            reply_in_time(link, async { Ok(Luggage::weigh(&tasks.engine()?).await?) }).await
+        }
+        Task::PackSlots => {
+            reply_in_time(link, async { Ok(Luggage::pack(&tasks.engine()?).await?) }).await
+        }
+        Task::UnpackSlots(luggage, arrival) => {
+            let luggage = Arc::unwrap_or_clone(luggage);
+            reply_in_time(link, async { Ok(luggage.unpack(&tasks.engine()?, arrival).await?) })
+                .await
+        }
         Task::IsCleared => {
             reply(link, Ok(tasks.process.clients.sessions().clearance() == Clearance::Given)).await
         }
@@ -167,12 +179,15 @@ impl Tasks {
         })
     }
 
-    fn begin(&self) -> Outcome<Errand> {
-        self.with_live(|_, _| ())?;
-        Ok(Errand::begin(&(self.engine.clone() as Rc<dyn Engine>))?)
+    fn engine(&self) -> Outcome<Rc<dyn Engine>> {
+        self.with_live(|_, _| self.engine.clone() as Rc<dyn Engine>)
     }
 
-    /// For a site that has been closed. Its slots would go on in another site's history, so they end too.
+    fn begin(&self) -> Outcome<Errand> {
+        Ok(Errand::begin(&self.engine()?)?)
+    }
+
+    /// For a site that has been closed.
     async fn end_writers(&self) -> Outcome<()> {
         super::standby::end_stale_sessions(&self.process, self.begin()?).await?;
         while self.process.clients.sessions().has_writers()
@@ -180,14 +195,7 @@ impl Tasks {
         {
             sleep(WRITERS_POLL).await;
         }
-        let engine: Rc<dyn Engine> = self.engine.clone();
-        loop {
-            let feed = FeedState::read(&self.begin()?).await?;
-            if feed.scopes.is_empty() {
-                return Ok(());
-            }
-            tidepool_feed::abandon(&engine, &feed, "this site has stepped down").await?;
-        }
+        Ok(())
     }
 
     async fn scan(&self, tree: TreeId, range: KeyRange) -> Outcome<Option<Piece>> {

@@ -309,7 +309,8 @@ fn a_step_down_is_refused_unless_the_other_site_is_ready() {
     let [backup, standby] = pair.tools();
     refused(1, "it is the standby");
     pair.run(0, "SELECT pg_create_logical_replication_slot('audit', 'pgoutput')");
-    refused(0, "replication slots");
+    pair.run(0, "SELECT pg_logical_emit_message(true, 'scan', repeat('x', 5000000)) FROM generate_series(1, 11)");
+    refused(0, "the slot audit has");
     pair.run(0, "SELECT pg_drop_replication_slot('audit')");
     drop(standby);
     refused(0, "the standby is behind");
@@ -431,4 +432,42 @@ fn a_first_site_that_still_runs_closes_and_each_commit_is_taken_over_or_listed()
     assert_eq!(all, pair.run(0, PAYMENTS));
     assert!(all.len() >= acknowledged);
     assert_is_undisputed(&pair.archive);
+}
+
+#[test]
+fn slots_come_along_and_their_consumers_miss_nothing() {
+    let pair = Pair::small();
+    let _tools = pair.tools();
+    let create = |name, flags| {
+        format!("SELECT pg_create_logical_replication_slot('{name}', 'test_decoding'{flags})")
+    };
+    pair.run(0, &create("prompt", ", false, false, true"));
+    pair.run(0, &create("late", ""));
+    let read = |site, how, slot| {
+        pair.run(site, &format!("SELECT lsn, data FROM pg_logical_slot_{how}_changes('{slot}', NULL, NULL) WHERE data LIKE 'table%'"))
+    };
+    let large = |first: u32| {
+        let insert =
+            format!("INSERT INTO payments SELECT generate_series({first}, {first} + 2999)");
+        format!("BEGIN; SET LOCAL tidepool.transaction_memory = '64kB'; {insert}")
+    };
+    let (mut site, mut changes) = (0, Vec::new());
+    for (round, next) in (1..).zip([1, 0, 0, 1]) {
+        pair.run(site, &format!("INSERT INTO payments VALUES (-{round}); UPDATE total SET count = count + 1 WHERE id = 1"));
+        changes.extend(read(site, "get", "prompt"));
+        pair.run(site, &format!("{}; COMMIT", large(round * 10_000)));
+        pair.run(site, &format!("{}; PREPARE TRANSACTION 'large'", large(round * 10_000 + 5000)));
+        succeed(&mut pair.command(site, "step-down"));
+        site = next;
+        succeed(&mut pair.command(site, "promote --from"));
+        pair.run(site, "COMMIT PREPARED 'large'");
+    }
+    changes.extend(read(site, "get", "prompt"));
+    assert_eq!(changes.len(), 4 * 6002);
+    assert_eq!(changes.iter().filter(|it| it.contains("count[integer]:4")).count(), 1);
+    assert_eq!(read(site, "get", "late"), changes);
+    pair.await_answer(1 - site, "TABLE pg_replication_slots", &[]);
+
+    succeed(&mut pair.command(1 - site, "promote --accept-loss --from"));
+    assert!(pair.run(1 - site, "TABLE pg_replication_slots").is_empty());
 }

@@ -179,7 +179,7 @@ pub enum Error {
     NotPaired,
     #[error(
         "this cluster is paired through another place than {0}. Is it the right one, and mounted? \
-         `backup --retire --paired` ends the pairing"
+         `backup --retire --unpair` ends the pairing"
     )]
     PairedElsewhere(String),
     #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]

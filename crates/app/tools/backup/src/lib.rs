@@ -26,6 +26,7 @@ mod restore;
 mod roles;
 mod rows;
 mod shipping;
+mod slots;
 mod standby;
 mod starting;
 mod stepping_down;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, Shortcut, Timestamp};
-use tidepool_server::pairing_row;
+use tidepool_catalog::pairing_row;
 
 use crate::Error;
 use crate::archive::{Archive, Segment, Series};

@@ -48,7 +48,7 @@ pub struct StandbyOptions {
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_STANDBY_MAX_DELAY", default_value = "30s")]
     max_delay: jiff::SignedDuration,
     /// Pair this site with the first, whose backup is given it too, so that they can swap roles
-    #[arg(long, env = "TIDEPOOL_PAIRED", hide = true)]
+    #[arg(long, env = "TIDEPOOL_STANDBY_PAIRED", hide = true)]
     paired: bool,
 }
 

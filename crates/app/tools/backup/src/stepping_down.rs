@@ -3,25 +3,25 @@
 //! 1. The command asks the backup whether the standby is current, and commits [`Stage::Closing`]. New sessions only read.
 //! 2. The backup ends the older sessions, and then ships one more segment.
 //! 3. It makes the cluster a standby at the end of that.
-//! 4. It adds an [`Event::Handover`] to the series.
+//! 4. It stores the slots, and adds an [`Event::Handover`] to the series.
 //!
 //! **Invariant:** a handover is written only by a standby that has nothing beyond it.
 
 use std::time::Duration;
 
 use tidepool_base::{Change, KeyRange, Row, Timestamp};
-use tidepool_catalog::{FeedState, LiveTrees, standby_mark};
+use tidepool_catalog::{LiveTrees, standby_mark};
 use tidepool_server::{Amendment, ClusterOptions, Milestone};
 use tidepool_txn::closed_mark;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::archive::{Archive, RETRY_PAUSE};
 use crate::pairing::{Event, Pairing, Report, expect_switch};
 use crate::patience::{Patience, USUAL_PATIENCE};
 use crate::roles::POLL;
 use crate::take::Run;
 use crate::target::{Position, Stage, State, Target, stored_as};
+use crate::{Error, slots};
 
 /// A snapshot that the standby is to have.
 const QUESTION_KEY: &[u8] = b"step-down question";
@@ -59,7 +59,10 @@ pub async fn step_down(cluster: ClusterOptions) -> Result<(), Error> {
                 return Err(Error::CannotStepDown("it is being promoted".into()));
             }
             _ if closed.is_some() => {
-                return Err(Error::CannotStepDown("it has been promoted again".into()));
+                return Err(Error::CannotStepDown(
+                    "it has been opened again, by `promote` or, as its log says, by its backup"
+                        .into(),
+                ));
             }
             _ => {
                 expect_readiness(target).await?;
@@ -76,11 +79,9 @@ pub async fn step_down(cluster: ClusterOptions) -> Result<(), Error> {
 
 async fn expect_readiness(target: &Target) -> Result<(), Error> {
     let refuse = |why: &str| Err(Error::CannotStepDown(why.into()));
-    let key = FeedState::key();
-    let feed = target.read(key.tree, KeyRange::only(key.key)).await?;
-    let feed = FeedState::decode(feed.iter().next().map(|it| it.1.into()));
-    if !feed.map_err(Error::of_catalog)?.scopes.is_empty() {
-        return refuse("it has replication slots, which do not come along. Drop them first");
+    // More may be committed before the site closes.
+    if let Some(why) = slots::obstacle(target, slots::MOST_BYTES / 2).await? {
+        return refuse(&why);
     }
     let (asked, began) = (target.snapshot().await?, Instant::now());
     target.store(QUESTION_KEY, Some(&asked)).await?;
@@ -128,6 +129,7 @@ pub(crate) async fn hand_over(target: &Target, archive: &Archive) -> Result<bool
         return Ok(false);
     }
     let term = Pairing::of(target).await?.ok_or(Error::NotPaired)?.term;
+    slots::send(target, archive, term, position.through).await?;
     for number in position.next_segment.. {
         let last = series.segment_without_writes(number - 1).await?;
         if last.reign.is_some_and(|it| {
@@ -237,6 +239,13 @@ impl Run<'_> {
                 && self.fenced.get() != Some(turn)
             {
                 end_writers(self.source).await?;
+                if let Some(why) = slots::obstacle(self.source, slots::MOST_BYTES).await? {
+                    tracing::error!("opening the site again, because {why}");
+                    let open = State { turn: turn + 1, stage: Stage::Open };
+                    self.source.advance(&open, vec![(standby_mark(), Change::Delete)]).await?;
+                    self.source.end_stale_sessions().await?;
+                    continue;
+                }
                 self.fenced.set(Some(turn));
                 self.await_segment(self.source.snapshot().await?);
             }

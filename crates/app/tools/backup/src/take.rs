@@ -46,8 +46,8 @@ pub struct BackupOptions {
     /// Then go on archiving commits until stopped, so that any later moment can be restored
     #[arg(long, env = "TIDEPOOL_FOLLOW")]
     follow: bool,
-    /// With --follow, pair this site with the standbys that are given it too. With --retire, end that
-    #[arg(long, env = "TIDEPOOL_PAIRED", hide = true)]
+    /// With --follow, pair this site with the standbys that are given it too
+    #[arg(long, env = "TIDEPOOL_BACKUP_PAIRED", hide = true)]
     paired: bool,
     /// With --follow, how often to read all rows again, which keeps a restore short
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_BACKUP_EVERY", default_value = "24h")]
@@ -62,6 +62,9 @@ pub struct BackupOptions {
     /// Take no backup, but have the cluster keep nothing more for this place
     #[arg(long, env = "TIDEPOOL_BACKUP_RETIRE")]
     pub retire: bool,
+    /// With --retire, end the site's pairing even if this is not its place, as when that is lost
+    #[arg(long, env = "TIDEPOOL_BACKUP_UNPAIR", requires = "retire", hide = true)]
+    unpair: bool,
     /// The share of busy nodes' time that reading the rows may take. Of idle ones it takes more
     #[arg(long, env = "TIDEPOOL_BACKUP_PERCENT", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=100))]
@@ -255,7 +258,7 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
             async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
         source.patience.persist(end).await?;
     }
-    if options.paired
+    if options.unpair
         || matches!(&archive, Some(it) if Pairing::through(&source, it).await?.is_some())
     {
         Pairing::end(&source, archive.as_ref()).await?;

@@ -2,15 +2,15 @@
 //!
 //! 1. It creates the next term's [`Claim`], which needs consent unless the series ends in a handover.
 //! 2. It adds an [`Event::Takeover`] to the series, and applies all up to that.
-//! 3. It moves its timestamps and its shards' numbers above the series', and gets a cursor.
+//! 3. It moves its timestamps and its shards' numbers above the series', and gets a cursor and the slots.
 //! 4. One commit opens it.
 
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidepool_base::{Change, Epoch, KeyRange, Timestamp};
-use tidepool_catalog::{OBJECTS, Object, Sequence, object_in, standby_mark};
-use tidepool_server::{Amendment, Milestone, Terms, pairing_row};
+use tidepool_catalog::{OBJECTS, Object, Sequence, object_in, pairing_row, standby_mark};
+use tidepool_server::{Amendment, Milestone, Terms};
 use tidepool_txn::RowKey;
 use tokio::time::sleep;
 
@@ -21,7 +21,7 @@ use crate::roles::{POLL, keep_ahead, pass_incarnations};
 use crate::standby::{Follower, Promoted, expect_chosen, opening_changes};
 use crate::stepping_down::{HANDOVER_KEY, hand_over};
 use crate::target::{Position, Stage, State, Target, stored_as};
-use crate::{BackupOptions, Error, history, survey};
+use crate::{BackupOptions, Error, history, slots, survey};
 
 /// So that a lost site which still runs does not soon get ahead.
 const EPOCH_MARGIN: u32 = 64;
@@ -88,6 +88,9 @@ pub(crate) async fn promote(
                     Some(archive) => pairing.expect_no_successor(archive).await?,
                     None if !is_cleared && !consent.accepts_loss => return Err(Error::Uncleared),
                     None => {}
+                }
+                if let Some(archive) = archive {
+                    slots::forget(archive, pairing.term).await;
                 }
                 match stage {
                     Some(Stage::Closing) => (Stage::Open, vec![opened]),
@@ -260,6 +263,10 @@ async fn prepare_to_open(
         return Ok(None);
     };
     if Claim::of(archive, term + 1).await?.is_some() {
+        let is_open = Pairing::of(target).await?.is_some_and(|it| it.term >= term);
+        if !is_open {
+            slots::discard(target, position.through).await?;
+        }
         return Ok(None);
     }
     pass_incarnations(target, position.newest_incarnation).await?;
@@ -280,6 +287,8 @@ async fn prepare_to_open(
     let mut changes = opening_changes(target, position).await?;
     if claim.is_forced {
         changes.extend(skip_sequences(target, position).await?);
+    } else {
+        slots::receive(target, archive, term, position.through).await?;
     }
     // The site now stands for all that the place has.
     changes.extend(archive.all_series().await?.iter().map(|it| history::note_of(it, start)));

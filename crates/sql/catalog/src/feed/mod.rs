@@ -39,6 +39,8 @@ pub enum FeedKey {
     Spool,
     /// The last that was logged for them of the time of day.
     Tick,
+    /// Which slots last came from another site.
+    Arrival,
 }
 
 impl FeedKey {

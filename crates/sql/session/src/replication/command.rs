@@ -10,9 +10,16 @@ type OptionList = Vec<(String, Option<String>)>;
 #[derive(Debug, PartialEq)]
 pub enum ReplicationCommand {
     IdentifySystem,
-    CreateSlot { name: String, plugin: String, is_temporary: bool, snapshot: SnapshotUse },
+    CreateSlot { name: String, plugin: String, lifetime: Lifetime, snapshot: SnapshotUse },
     DropSlot { name: String, waits: bool },
     Start { name: String, position: Lsn, options: OptionList },
+}
+
+/// What a new slot is asked to outlast.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lifetime {
+    pub is_temporary: bool,
+    pub fails_over: bool,
 }
 
 /// What becomes of the snapshot at which a slot starts.
@@ -146,6 +153,7 @@ impl Tokens {
         while let Some(Token::Word(_)) = self.0.front() {
             options.push((self.name()?, None));
         }
+        let mut fails_over = false;
         for (option, value) in &options {
             match (option.as_str(), value.as_deref()) {
                 ("export_snapshot", None) | ("snapshot", Some("export")) => {
@@ -156,7 +164,9 @@ impl Tokens {
                     snapshot = SnapshotUse::Nothing
                 }
                 ("failover" | "two_phase", Some(value)) if parse_bool(value) == Some(false) => {}
-                ("failover", _) => return Err(SqlError::unsupported("a slot's failover")),
+                ("failover", value) if value.is_none_or(|it| parse_bool(it).is_some()) => {
+                    fails_over = true
+                }
                 ("two_phase", _) => return Err(SqlError::unsupported("two_phase decoding")),
                 _ => bail!(
                     SYNTAX_ERROR,
@@ -164,7 +174,12 @@ impl Tokens {
                 ),
             }
         }
-        Ok(ReplicationCommand::CreateSlot { name, plugin, is_temporary, snapshot })
+        Ok(ReplicationCommand::CreateSlot {
+            name,
+            plugin,
+            lifetime: Lifetime { is_temporary, fails_over },
+            snapshot,
+        })
     }
 
     fn start(&mut self) -> Result<ReplicationCommand> {
@@ -215,9 +230,6 @@ mod tests {
         for (text, state) in [
             ("START_REPLICATION 0/0", "0A000"),
             ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (TWO_PHASE)", "0A000"),
-            ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (FAILOVER)", "0A000"),
-            ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (failover 'on')", "0A000"),
-            ("CREATE_REPLICATION_SLOT s LOGICAL pgoutput FAILOVER", "0A000"),
             ("ALTER_REPLICATION_SLOT s (FAILOVER true)", "0A000"),
             ("START_REPLICATION SLOT s LOGICAL 0/0 (a 'b", "42601"),
             ("START_REPLICATION SLOT s LOGICAL 7", "42601"),

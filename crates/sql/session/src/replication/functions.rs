@@ -87,15 +87,14 @@ impl Session {
             ("pg_create_logical_replication_slot", [name, plugin, flags @ ..]) => {
                 if flags.get(1).is_some_and(Value::is_true) {
                     return Err(SqlError::unsupported("two_phase decoding"));
-                } else if flags.get(2).is_some_and(Value::is_true) {
-                    return Err(SqlError::unsupported("a slot's failover"));
                 }
-                let is_temporary = flags.first().is_some_and(Value::is_true);
+                let [is_temporary, fails_over] =
+                    [0, 2].map(|at| flags.get(at).is_some_and(Value::is_true));
                 let (start, _) = self
                     .create_slot(
                         name.as_str()?,
                         plugin.as_str()?,
-                        is_temporary,
+                        super::command::Lifetime { is_temporary, fails_over },
                         SnapshotUse::Nothing,
                     )
                     .await?;

@@ -7,10 +7,11 @@ mod stream;
 use std::pin::pin;
 use std::rc::Rc;
 
+use tidepool_catalog::{Errand, pairing_row};
 use tidepool_feed::{HeldSlot, Lsn, NewSlot, Options, Plugin, Presentation, Reader};
 use tidepool_query::Host;
 use tidepool_txn::{Engine, Isolation, Transaction};
-use tidepool_types::{Result, Type, Value, bail};
+use tidepool_types::{Result, SqlError, Type, Value, bail};
 
 pub use self::command::ReplicationCommand;
 use self::command::SnapshotUse;
@@ -81,13 +82,12 @@ impl Session {
                 ])?;
                 "IDENTIFY_SYSTEM"
             }
-            ReplicationCommand::CreateSlot { name, plugin, is_temporary, snapshot } => {
+            ReplicationCommand::CreateSlot { name, plugin, lifetime, snapshot } => {
                 self.check_snapshot_use(snapshot)?;
                 self.begin(None).await?;
                 let alarm = self.alarm.clone();
-                let (position, exported) = alarm
-                    .watch(pin!(self.create_slot(&name, &plugin, is_temporary, snapshot)))
-                    .await?;
+                let (position, exported) =
+                    alarm.watch(pin!(self.create_slot(&name, &plugin, lifetime, snapshot))).await?;
                 self.answer([
                     ("slot_name", Type::Text, name.into()),
                     ("consistent_point", Type::Text, position.to_string().into()),
@@ -159,13 +159,12 @@ impl Session {
         &mut self,
         name: &str,
         plugin: &str,
-        is_temporary: bool,
+        command::Lifetime { is_temporary, fails_over }: command::Lifetime,
         snapshot: SnapshotUse,
     ) -> Result<(Lsn, Option<String>)> {
         let transaction = self.transaction();
-        if self.settings.is_standby {
-            bail!(FEATURE_NOT_SUPPORTED, "logical decoding cannot be used while in recovery");
-        } else if transaction.written_bytes() > 0
+        self.refuse_logical_decoding_on_standby()?;
+        if transaction.written_bytes() > 0
             || transaction.has_spilled()
             || transaction.has_closed_table_lock()
         {
@@ -173,6 +172,14 @@ impl Session {
                 ACTIVE_SQL_TRANSACTION,
                 "cannot create logical replication slot in transaction that has performed writes"
             );
+        }
+        // Every lasting slot of a paired site comes along in a switchover.
+        if fails_over
+            && (is_temporary
+                || Errand::begin(self.engine())?.read(pairing_row(), None).await?.is_none())
+        {
+            return Err(SqlError::unsupported("a slot's failover")
+                .with_hint("Only a lasting slot of a paired site fails over."));
         }
         let (plugin, database, limit_bytes) =
             (Plugin::named(plugin)?, self.login.database, self.slot_limit_bytes());
@@ -198,7 +205,16 @@ impl Session {
         Ok((position, self.replication.exporter.as_ref().map(|_| format!("{:016X}", moment.0))))
     }
 
+    fn refuse_logical_decoding_on_standby(&self) -> Result<()> {
+        if self.settings.is_standby {
+            bail!(FEATURE_NOT_SUPPORTED, "logical decoding cannot be used while in recovery");
+        }
+        Ok(())
+    }
+
     async fn acquire_slot(&self, name: &str, waits: bool) -> Result<Rc<HeldSlot>> {
+        // At a site that is stepping down, they are being packed.
+        self.refuse_logical_decoding_on_standby()?;
         match self.replication.temporary_slots.iter().find(|slot| slot.name() == name) {
             Some(own) => Ok(own.clone()),
             None => HeldSlot::acquire(self.engine(), name, self.login.process_id, waits)

@@ -159,6 +159,10 @@ fn arguments_go_by_their_names() {
     assert_eq!(sqlstate(client, &create("twophase")), "0A000");
     assert_eq!(sqlstate(client, &create("lasting")), "42883");
     assert_eq!(sqlstate(client, &create("failover")), "0A000");
+    for option in ["(FAILOVER)", "(failover 'on')", "FAILOVER"] {
+        let command = format!("CREATE_REPLICATION_SLOT s LOGICAL pgoutput {option}");
+        assert_eq!(Consumer::connect(&cluster, 0).ask(&command), ["ERROR 0A000"]);
+    }
     let by_position =
         "SELECT pg_create_logical_replication_slot('one', 'pgoutput', false, false, true)";
     assert_eq!(sqlstate(client, by_position), "0A000");
