@@ -51,3 +51,22 @@ waits behind, since the lane's row is let go by one of them. On crowded cores th
 
 **What 300,000 needs.** Either the lane's install leaves before that loop, and does not linger, which might double the rate. Or a round becomes one large transaction, as a crossing is: lanes write its
 intents side by side, and a last turn has the outcome. Readers and kills would then rest on the invariants of intents, with no snapshot in the past. But intents have no increments, so each round would fetch its rows after the last had ended. Neither is built.
+
+## Before and after
+
+Release builds, 3 nodes of 8 threads, 2,400 clients for 8 s, one run each. Every audit passed. **None of the three goals has been shown to be met.**
+
+| Case | Before | After |
+|---|---|---|
+| `unfollowed`, a second | 131,406 | 143,089 |
+| `feed`, a second | 109,793 | 110,949 |
+| Its lag, p50 and most, ms | 4,351; 5,503 | 451; 1,903 |
+| `feed` with cached ids and a function, a second | 144,757 | 131,158 |
+| Its lag | 12,031; 12,479 | 955; 2,687 |
+| `standby`, applied a second | 108,299 | 180,730 |
+| `standby` with cached ids and 100,000 accounts | 153,984 | 206,344 |
+
+The machine's CPUs waited for the host's for 11 and 10 s in the feed's turns. In the standby's they waited 5 to 6 s before and 0.4 s after, which flatters that gain somewhat.
+
+The two `unfollowed` runs differ by 9% with no cause in the code. A slot costs 22% of the rate, and the nodes take 174 µs where they took 139. Before, part of that work was put off until after the run.
+The machine could not offer 150,000 beside a slot. The runs don't tell whether the greatest lags came of the slot's start, or were still growing: that needs a longer run.
