@@ -130,6 +130,9 @@ shortcuts! {
     /// `--paired`, `tidepool step-down` and `lost-commits`: two sites swap roles in seconds, with no loss and no copy.
     /// It is off until someone other than its author has tried to break it. See `journal/switchover.md`.
     Switchover = switchover, OFF, AtStart;
+    /// Pages are listed for their new homes after an epoch has opened. With large caches that saves up to a second. It is off
+    /// until someone other than its author has tried to break it. See `journal/cheap-epochs.md`.
+    OpenListing = open_listing, OFF, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

@@ -25,6 +25,8 @@ pub struct Config {
     pub rounds_before_waiver: u64,
     /// A recovery that would leave more pending at some shard installs all its writes before it opens.
     pub max_pending_bytes: usize,
+    /// After a change of members, each step looks at so many pages, entries and outlines for those whose home has changed.
+    pub pages_per_sweep: usize,
 }
 
 impl Default for Config {
@@ -40,6 +42,7 @@ impl Default for Config {
             busy_tail_writes: 8000,
             rounds_before_waiver: 20,
             max_pending_bytes: 256 << 20,
+            pages_per_sweep: 2048,
         }
     }
 }

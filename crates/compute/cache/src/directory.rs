@@ -5,17 +5,48 @@ use std::cell::Cell;
 use std::hash::Hasher;
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHasher};
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHasher};
+use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::{Incarnation, PageId, TreeId};
 
+use crate::listing::Sweep;
 use crate::message::Operation;
 
 /// The fullest of 24 nodes then has a few per cent more than its share, and of 250 a fifth more.
-const BUCKETS: usize = 1 << 16;
+pub const BUCKETS: usize = 1 << 16;
 /// Among so many, the coordinator has more to do for the others than its share of the pages would give it.
 const LEAST_SHARDS_TO_SPARE_ONE: usize = 12;
 const MAX_OWNER_HINTS: usize = 1 << 18;
+
+/// Set in a bucket whose node had it in the last epoch, until the newcomers have drawn their lots.
+const UNCHALLENGED: u16 = 1 << 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bucket(u16);
+
+impl Bucket {
+    #[inline]
+    pub fn of(page: PageId) -> Bucket {
+        Bucket((page.stable_hash() as usize % BUCKETS) as u16)
+    }
+
+    pub fn all() -> impl Iterator<Item = Bucket> {
+        (0..BUCKETS).map(|index| Bucket(index as u16))
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// What a change of homes may do to one shard's share of the pages.
+pub struct Shift {
+    pub may_win: bool,
+    pub may_lose: bool,
+}
 
 /// Which shard is home to which page, in one epoch.
 ///
@@ -30,6 +61,8 @@ pub struct Homes {
     staying: Vec<Incarnation>,
     nodes: Vec<Node>,
     are_alike: bool,
+    /// The places of the nodes that the last epoch lacked.
+    newcomers: Vec<usize>,
     /// An index into `nodes`, from 1, or 0 until it is needed.
     buckets: Vec<Cell<u16>>,
 }
@@ -61,40 +94,57 @@ impl Homes {
             staying: shards,
             are_alike: weights().min() == weights().max(),
             nodes,
+            newcomers: Vec::new(),
             buckets: vec![Cell::new(0); BUCKETS],
         }
     }
 
     /// Takes over the buckets that `former` has worked out. Only a newcomer can win one from a node that stays.
-    pub fn inherit(&mut self, former: &Homes) {
+    pub fn inherit(&mut self, former: &Homes, me: Incarnation) -> Shift {
         let place_of = |node: &Node| {
             self.nodes
                 .iter()
                 .position(|it| (it.first_shard, it.homes) == (node.first_shard, node.homes))
         };
         let places = Vec::from_iter(former.nodes.iter().map(place_of));
-        let newcomers =
-            Vec::from_iter((0..self.nodes.len()).filter(|&it| !places.contains(&Some(it))));
-        for (bucket, known) in former.buckets.iter().enumerate() {
-            if let Some(holder) = known.get().checked_sub(1).and_then(|it| places[usize::from(it)])
-                && self.are_alike == former.are_alike
-            {
-                self.draw(bucket, newcomers.iter().copied().chain([holder]));
+        self.newcomers.extend((0..self.nodes.len()).filter(|&it| !places.contains(&Some(it))));
+        let are_lots_alike = self.are_alike == former.are_alike;
+        if are_lots_alike {
+            let flag = if self.newcomers.is_empty() { 0 } else { UNCHALLENGED };
+            let kept = places.iter().map(|place| place.map_or(0, |it| flag | (it as u16 + 1)));
+            let renumbered = Vec::from_iter([0].into_iter().chain(kept));
+            for (bucket, known) in self.buckets.iter().zip(&former.buckets) {
+                bucket.set(renumbered.get(usize::from(known.get())).copied().unwrap_or(0));
             }
+        }
+        let has_gaps = places.contains(&None) || !former.is_staying(me);
+        Shift {
+            may_win: self.is_staying(me) && (has_gaps || !are_lots_alike),
+            may_lose: !self.is_staying(me) || !self.newcomers.is_empty() || !are_lots_alike,
         }
     }
 
     #[inline]
     pub fn of(&self, page: PageId) -> Incarnation {
         let hash = page.stable_hash();
-        let bucket = hash as usize % BUCKETS;
-        let node = match self.buckets[bucket].get() {
-            0 => self.draw(bucket, 0..self.nodes.len()),
-            known => known,
+        let Range { start, end } = self.of_bucket(Bucket((hash as usize % BUCKETS) as u16));
+        Incarnation(start.0 + (((hash >> 32) * u64::from(end.0 - start.0)) >> 32) as u32)
+    }
+
+    /// The shards among which its pages are divided.
+    #[inline]
+    pub fn of_bucket(&self, bucket: Bucket) -> Range<Incarnation> {
+        let node = match self.buckets[bucket.index()].get() {
+            0 => self.draw(bucket.index(), 0..self.nodes.len()),
+            known @ 1..UNCHALLENGED => known,
+            holder => {
+                let holder = usize::from(holder - UNCHALLENGED - 1);
+                self.draw(bucket.index(), self.newcomers.iter().copied().chain([holder]))
+            }
         };
         let node = &self.nodes[usize::from(node - 1)];
-        let first_home = node.first_shard.0 + u32::from(node.shards - node.homes);
-        Incarnation(first_home + (((hash >> 32) * u64::from(node.homes)) >> 32) as u32)
+        let end = node.first_shard.0 + u32::from(node.shards);
+        Incarnation(end - u32::from(node.homes))..Incarnation(end)
     }
 
     /// Each of the `rivals` draws a lot, which is weighted by its homes unless all have as many.
@@ -175,74 +225,79 @@ impl OwnerHints {
     }
 }
 
-pub enum Entry {
+pub enum Entry<'directory> {
     Owner(Incarnation),
     /// On its way between two other nodes. Operations wait here, so that none has to chase it.
-    Moving(Vec<Operation>),
+    Moving(&'directory mut Vec<Operation>),
 }
 
 /// The pages of this node's buckets that are in other nodes' caches.
 #[derive(Default)]
 pub struct Directory {
-    entries: FxHashMap<PageId, Entry>,
+    owners: IndexMap<PageId, Incarnation, FxBuildHasher>,
+    moving: FxHashMap<PageId, Vec<Operation>>,
+    /// It drops the entries of pages that have another home now (`epoch.rs`).
+    pub sweep: Sweep,
 }
 
 impl Directory {
-    pub fn get_mut(&mut self, page: PageId) -> Option<&mut Entry> {
-        self.entries.get_mut(&page)
+    pub fn get_mut(&mut self, page: PageId) -> Option<Entry<'_>> {
+        let owner = self.owners.get(&page).copied().map(Entry::Owner);
+        owner.or_else(|| self.moving.get_mut(&page).map(Entry::Moving))
     }
 
     pub fn insert(&mut self, page: PageId, owner: Incarnation) {
-        let previous = self.entries.insert(page, Entry::Owner(owner));
-        assert!(previous.is_none(), "page {page} has two owners");
+        assert!(!self.owners.contains_key(&page), "page {page} has two owners");
+        self.confirm(page, owner);
     }
 
     pub fn remove(&mut self, page: PageId, owner: Incarnation) {
-        let previous = self.entries.remove(&page);
-        assert!(
-            matches!(previous, Some(Entry::Owner(known)) if known == owner),
-            "node {owner} gave up page {page} without owning it"
-        );
+        let previous = self.owners.swap_remove(&page);
+        assert!(previous == Some(owner), "node {owner} gave up page {page} without owning it");
     }
 
     pub fn start_move(&mut self, page: PageId, owner: Incarnation) {
         self.remove(page, owner);
-        self.entries.insert(page, Entry::Moving(Vec::new()));
+        self.moving.insert(page, Vec::new());
     }
 
     /// Returns the operations that waited for the new owner.
     pub fn finish_move(&mut self, page: PageId, owner: Incarnation) -> Vec<Operation> {
-        match self.entries.insert(page, Entry::Owner(owner)) {
-            Some(Entry::Moving(operations)) => operations,
-            _ => panic!("page {page} arrived at node {owner} without having left anywhere"),
-        }
+        let Some(operations) = self.moving.remove(&page) else {
+            panic!("page {page} arrived at node {owner} without having left anywhere");
+        };
+        self.insert(page, owner);
+        operations
     }
 
-    /// For an entry that it may have kept from an earlier epoch.
+    /// For an entry that it may have already.
     pub fn confirm(&mut self, page: PageId, owner: Incarnation) {
-        let previous = self.entries.insert(page, Entry::Owner(owner));
-        let is_same = |entry| matches!(entry, Entry::Owner(known) if known == owner);
-        assert!(previous.is_none_or(is_same), "page {page} has two owners");
+        let is_same = self.owners.insert(page, owner).is_none_or(|known| known == owner);
+        assert!(is_same && !self.moving.contains_key(&page), "page {page} has two owners");
     }
 
     /// For an entry that it may have dropped with an earlier epoch.
     pub fn forget(&mut self, page: PageId, owner: Incarnation) {
-        if self.entries.contains_key(&page) {
+        if self.owners.contains_key(&page) {
             self.remove(page, owner);
         }
     }
 
-    /// Also forgets the pages that are moving, and returns the operations that waited for those.
-    pub fn retain(&mut self, is_kept: impl Fn(PageId) -> bool) -> Vec<Operation> {
-        let mut waiting = Vec::new();
-        self.entries.retain(|&page, entry| match entry {
-            Entry::Owner(_) => is_kept(page),
-            Entry::Moving(operations) => {
-                waiting.append(operations);
-                false
+    /// Forgets the pages that are moving, and returns the operations that waited for those.
+    pub fn call_off_moves(&mut self) -> impl Iterator<Item = Operation> + use<> {
+        std::mem::take(&mut self.moving).into_values().flatten()
+    }
+
+    pub fn begin_sweep(&mut self) {
+        self.sweep = Sweep::of(self.owners.len());
+    }
+
+    pub fn continue_sweep(&mut self, most: usize, is_kept: impl Fn(PageId) -> bool) {
+        for index in self.sweep.step(self.owners.len(), most) {
+            if !is_kept(*self.owners.get_index(index).expect("the sweep is in range").0) {
+                self.owners.swap_remove_index(index);
             }
-        });
-        waiting
+        }
     }
 }
 
@@ -281,7 +336,12 @@ mod tests {
             let mut former = Homes::default();
             for range in [1..4, 0..4, 0..5, 2..6, 0..6, 0..3] {
                 let (mut heir, fresh) = (Homes::new(&all[range.clone()]), Homes::new(&all[range]));
-                heir.inherit(&former);
+                let me = all[2].incarnation;
+                let shift = heir.inherit(&former, me);
+                let was_mine = |page| former.is_staying(me) && former.of(page) == me;
+                for page in pages(5000).filter(|&page| was_mine(page) != (fresh.of(page) == me)) {
+                    assert!(if was_mine(page) { shift.may_lose } else { shift.may_win });
+                }
                 assert!(pages(50_000).all(|page| heir.of(page) == fresh.of(page)));
                 former = heir;
             }

@@ -108,7 +108,10 @@ impl PageCache {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.intake.is_empty() || !self.programs.postponed.is_empty() || self.can_drain()
+        !self.intake.is_empty()
+            || !self.programs.postponed.is_empty()
+            || self.can_drain()
+            || self.has_sweeps()
     }
 
     /// Answers a probe with "no".
@@ -203,7 +206,7 @@ impl PageCache {
         }
         match self.site.directory.get_mut(id) {
             Some(Entry::Owner(owner)) => {
-                self.site.outbox.send(*owner, Message::Operation(operation))
+                self.site.outbox.send(owner, Message::Operation(operation))
             }
             Some(Entry::Moving(waiting)) => waiting.push(operation),
             None if let Action::Drain { key, .. } = &operation.action
@@ -213,7 +216,11 @@ impl PageCache {
             }
             None => match self.pool.revive(&mut self.site, &operation) {
                 Some(index) => self.execute(index, operation),
-                None => self.loads.load(&mut self.site, &mut self.pool, operation),
+                None => {
+                    if let Some(operation) = self.site.search_unless_sure(operation) {
+                        self.loads.load(&mut self.site, &mut self.pool, operation)
+                    }
+                }
             },
         }
     }

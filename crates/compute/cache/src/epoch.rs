@@ -3,22 +3,19 @@
 //! Within an era no message is lost and no page. So copies and their revocations go on as if nothing
 //! had happened, and a page that keeps its home keeps its entry there, or its outline.
 //!
-//! **Invariant.** When a shard opens, its directory has an entry for just those of its pages that others own.
+//! **Invariant.** When a shard opens, its directory has an entry for just those of its pages that others own, or the owner owes one (`listing.rs`).
 //! A home keeps its entries true by the messages that come late from earlier epochs, and an owner lists each page
 //! whose entry may be missing: one with a new home, or whose move the epoch cut short. An owner that was not open
 //! in the very last epoch can't know what the homes have dropped meanwhile, and lists everything.
 //!
-//! A node calls these in order: [`PageCache::enter`], then [`PageCache::holdings`] once every member has
-//! entered, so that no page is still on its way here, and [`PageCache::open`] once every member's
-//! holdings have come.
-
-use std::collections::BTreeMap;
+//! A node calls these in order: [`PageCache::enter`], then [`PageCache::list_pages`] once every member has
+//! entered, so that no page is still on its way here, and [`PageCache::open`] once every member has done that.
 
 use tidepool_base::control::View;
 use tidepool_base::{Incarnation, PageId, Shortcut, mark, planted};
 
 use crate::departures::Custody;
-use crate::directory::Homes;
+use crate::directory::{Homes, Shift};
 use crate::floor::Floors;
 use crate::locks::LockTable;
 use crate::page_cache::PageCache;
@@ -29,21 +26,31 @@ impl PageCache {
     /// and the transactions that go on ask for theirs again.
     pub fn enter(&mut self, view: &View, is_new_era: bool) {
         assert!(view.epoch > self.site.epoch);
+        let mut homes = Homes::new(&view.members);
+        let Shift { may_win, may_lose } = homes.inherit(&self.site.homes, self.site.me);
+        // While a page had another home, that may have loaded it and changed it.
+        if may_win && !planted!(entry_outlives_its_absence) {
+            self.sweep_former_homes(usize::MAX);
+        }
         let PageCache { site, pool, moves, .. } = self;
         let is_next = view.epoch.0 == site.epoch.0 + 1 || planted!(skipped_epoch_lists_little);
-        let former = std::mem::replace(&mut site.homes, Homes::new(&view.members));
-        site.homes.inherit(&former);
+        let former = std::mem::replace(&mut site.homes, homes);
         self.listed_homes = Some(former).filter(|_| site.is_open && is_next && !is_new_era);
         (site.epoch, site.era, site.floors) = (view.epoch, view.era, Floors::enter(view.epoch));
         (site.is_open, site.is_staying) = (false, site.homes.is_staying(site.me));
 
-        // A page's new home may load it and change it.
-        let Site { homes, me, is_staying, directory, .. } = site;
-        let keeps_home = |page| *is_staying && homes.of(page) == *me;
-        self.intake.held.extend(directory.retain(|page| !is_new_era && keeps_home(page)));
-        if !planted!(outline_outlives_epoch) {
-            let outlasts_era = Shortcut::LazyReplay.is_on();
-            pool.outlines.retain(|page| (!is_new_era || outlasts_era) && keeps_home(page));
+        self.intake.held.extend(site.directory.call_off_moves().chain(site.listing.enter_epoch()));
+        if is_new_era {
+            site.directory = Default::default();
+        }
+        if is_new_era && !Shortcut::LazyReplay.is_on() {
+            pool.outlines = Default::default();
+        }
+        if may_lose {
+            site.directory.begin_sweep();
+            if !planted!(outline_outlives_epoch) {
+                pool.outlines.begin_sweep();
+            }
         }
         mark!(outline_meets_eviction, is_new_era && !pool.outlines.is_empty());
         if is_new_era || !site.is_staying && !planted!(demoted_node_keeps_copies) {
@@ -88,29 +95,51 @@ impl PageCache {
         }
     }
 
-    /// This shard's pages of which their homes may not know, by home.
-    pub fn holdings(&mut self) -> BTreeMap<Incarnation, Vec<PageId>> {
+    /// Tells their homes of the pages that those may not know of, or that it owes them such a list.
+    pub fn list_pages(&mut self) {
         let (listed, unsettled) =
             (self.listed_homes.take(), std::mem::take(&mut self.moves.unsettled));
-        let Site { homes, me, .. } = &self.site;
-        let has_new_home =
-            |page: &&PageId| listed.as_ref().is_none_or(|it| it.of(**page) != homes.of(**page));
         mark!(directory_meets_epoch, listed.is_some() && !unsettled.is_empty());
-        let owned = self.pool.owned.keys().filter(has_new_home).chain(&unsettled);
-        let mut by_home = BTreeMap::<_, Vec<_>>::new();
-        for &page in owned.chain(self.pool.awaited.keys()).chain(&self.loads.vanished) {
-            let home = homes.of(page);
-            if home != *me {
-                by_home.entry(home).or_default().push(page);
+        let absent = self.pool.awaited.keys().chain(&self.loads.vanished);
+        self.site.list(absent.copied().chain(unsettled));
+        match Shortcut::OpenListing.is_on() {
+            true => self.begin_listing(listed.as_ref(), self.site.config.pages_per_sweep),
+            false => {
+                self.begin_listing(listed.as_ref(), usize::MAX);
+                self.sweep_former_homes(usize::MAX);
             }
         }
-        by_home
+    }
+
+    /// Drops entries and outlines of pages that have another home now. Until then no one looks at them.
+    fn sweep_former_homes(&mut self, most: usize) {
+        let Site { homes, me, is_staying, directory, .. } = &mut self.site;
+        let keeps_home = |page| *is_staying && homes.of(page) == *me;
+        directory.continue_sweep(most, keeps_home);
+        self.pool.outlines.continue_sweep(most, keeps_home);
+    }
+
+    pub(crate) fn has_sweeps(&self) -> bool {
+        let are_over = self.site.directory.sweep.is_over() && self.pool.outlines.sweep.is_over();
+        self.site.is_open && (self.site.listing.is_under_way() || !are_over)
+    }
+
+    /// Others wait for the list, so that comes first.
+    pub(crate) fn continue_sweeps(&mut self) {
+        match self.site.listing.is_under_way() {
+            true => self.continue_listing(self.site.config.pages_per_sweep),
+            false => self.sweep_former_homes(self.site.config.pages_per_sweep),
+        }
     }
 
     /// Also for those of an earlier epoch of this era, since their owner may not list them again.
-    pub fn add_holdings(&mut self, owner: Incarnation, pages: impl IntoIterator<Item = PageId>) {
+    pub(crate) fn add_holdings(
+        &mut self,
+        owner: Incarnation,
+        pages: impl IntoIterator<Item = PageId>,
+    ) {
         for page in pages {
-            if self.site.is_staying && self.site.homes.of(page) == self.site.me {
+            if self.site.is_home_of(page) {
                 assert!(!self.pool.owned.contains_key(&page), "page {page} has two owners");
                 self.site.directory.confirm(page, owner);
             }

@@ -72,6 +72,11 @@ impl Moves {
         }
     }
 
+    /// Its home has heard of such a page.
+    pub fn is_asking(&self, page: &PageId) -> bool {
+        self.asking.contains(page)
+    }
+
     /// For a new epoch, in which no home's consent counts.
     pub fn call_off(&mut self, pool: &mut Pool) {
         for page in std::mem::take(&mut self.asking) {
@@ -128,12 +133,15 @@ impl Moves {
         // A page from an earlier epoch is here before this node lists its pages for the new one.
         if is_current {
             match site.homes.of(page) {
-                home if home == site.me => site.directory.remove(page, from),
+                home if home == site.me => {
+                    site.enter_if_owed(page, from);
+                    site.directory.remove(page, from)
+                }
                 home if home != from => site.outbox.send(home, Message::Arrived { page }),
                 _ => {}
             }
         } else {
-            site.directory.forget(page, from);
+            site.forget_late(page, from);
             self.unsettled.extend((!planted!(late_page_not_listed)).then_some(page));
         }
     }

@@ -22,6 +22,7 @@ use tidepool_protocol::Premise;
 use crate::config::Config;
 use crate::contents::{Contents, Stored};
 use crate::floor::Traces;
+use crate::listing::Sweep;
 use crate::loads::Loads;
 use crate::message::{Action, Operation, REPLAY_NUMBER};
 use crate::pool::{Owned, Pool};
@@ -91,6 +92,8 @@ pub struct Outlines {
     by_page: IndexMap<PageId, Outline, FxBuildHasher>,
     pub bytes: usize,
     hand: usize,
+    /// It drops those that have another home now (`epoch.rs`).
+    pub sweep: Sweep,
 }
 
 impl Outlines {
@@ -107,12 +110,17 @@ impl Outlines {
         self.by_page.get(&id).map(|it| &it.range).filter(|it| it.contains(key)).cloned()
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(PageId) -> bool) {
-        self.by_page.retain(|&id, outline| {
-            let is_kept = is_kept(id);
-            self.bytes -= if is_kept { 0 } else { outline.memory_bytes() };
-            is_kept
-        });
+    pub fn begin_sweep(&mut self) {
+        self.sweep = Sweep::of(self.by_page.len());
+    }
+
+    pub fn continue_sweep(&mut self, most: usize, is_kept: impl Fn(PageId) -> bool) {
+        for index in self.sweep.step(self.by_page.len(), most) {
+            let id = *self.by_page.get_index(index).expect("the sweep is in range").0;
+            if !is_kept(id) {
+                self.forget(id);
+            }
+        }
     }
 
     fn take(&mut self, id: PageId) -> Option<Outline> {

@@ -31,6 +31,7 @@ mod hollow;
 mod intake;
 mod intents;
 mod leafwise;
+mod listing;
 mod loads;
 mod local_locks;
 mod locks;

@@ -14,7 +14,7 @@ use crate::hollow::Remnant;
 use crate::message::Operation;
 use crate::pending::{Asker, PendingWrites};
 use crate::pool::Pool;
-use crate::read_queue::ReadQueue;
+use crate::read_queue::{Rank, ReadQueue};
 use crate::retire::sparse_bytes;
 use crate::site::Site;
 
@@ -65,22 +65,25 @@ impl Loads {
     /// Reads a page that no one owns. Only its home does this, so two nodes never do at once.
     pub fn load(&mut self, site: &mut Site, pool: &mut Pool, mut operation: Operation) {
         operation.waited_for_store = true;
-        self.queue.push(operation.page, operation.action.is_background());
+        self.queue.push(operation.page, Rank::of(&operation.action));
         self.start_loads(site);
         pool.awaited.insert(operation.page, vec![operation]);
     }
 
     pub fn read(&mut self, site: &mut Site, page: PageId) {
-        self.queue.push(page, false);
+        self.queue.push(page, Rank::Foreground);
         self.start_loads(site);
     }
 
     /// For another operation on a page that is awaited.
     pub fn note_waiter(&mut self, site: &mut Site, operation: &Operation) {
-        if !operation.action.is_background() {
-            self.queue.promote(operation.page);
-            self.start_loads(site);
-        }
+        self.queue.promote(operation.page, Rank::of(&operation.action));
+        self.start_loads(site);
+    }
+
+    pub fn pace_drain(&mut self, site: &mut Site, lags: f64) {
+        self.queue.pace_drain(lags);
+        self.start_loads(site);
     }
 
     pub fn review(&mut self, site: &mut Site) {

@@ -787,6 +787,7 @@ pub enum Message {
     Surrendered(SharedLock),
     Waiver(TreeId, crate::waivers::WaiverMessage),
     Pending(crate::pending::PendingMessage),
+    Listing(crate::listing::ListingMessage),
 }
 
 /// Whether a message is worth a frame of its own, or can ride along with the next that is.

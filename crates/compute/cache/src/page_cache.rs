@@ -14,6 +14,7 @@ use crate::directory::Homes;
 use crate::handover::Moves;
 use crate::intake::Intake;
 use crate::intents::Writers;
+use crate::listing::ListingMessage;
 use crate::loads::Loads;
 use crate::local_locks::LocalLocks;
 use crate::message::Message;
@@ -150,14 +151,17 @@ impl PageCache {
                 self.dispatch_all(deferred);
             }
             Message::Pending(message) => self.handle_pending(from, message),
+            Message::Listing(ListingMessage::Pages(pages)) => self.add_holdings(from, pages),
             Message::Arrived { page } if !is_current => self.add_holdings(from, [page]),
             Message::Evicted { page } if !is_current && !planted!(late_eviction_ignored) => {
-                self.site.directory.forget(page, from)
+                self.site.forget_late(page, from)
             }
             // An epoch calls off the moves that have not begun, lists the new pages, and forgets vacancies.
             _ if !is_current => {}
             Message::Waiver(tree, message) => self.handle_waiver(from, tree, message),
+            Message::Listing(message) => self.handle_listing(from, message),
             Message::MayMove { page } => {
+                self.site.enter_if_owed(page, from);
                 self.site.directory.start_move(page, from);
                 self.site.outbox.send(from, Message::Move { page });
             }
@@ -167,7 +171,10 @@ impl PageCache {
                     self.site.outbox.send(from, Message::Operation(operation));
                 }
             }
-            Message::Evicted { page } => self.site.directory.remove(page, from),
+            Message::Evicted { page } => {
+                self.site.enter_if_owed(page, from);
+                self.site.directory.remove(page, from)
+            }
             Message::Register { page } => {
                 self.site.directory.insert(page, from);
                 self.site.outbox.send(from, Message::Registered { page });
@@ -221,6 +228,7 @@ impl PageCache {
             self.dispatch(scan);
         }
         if self.site.is_open {
+            self.continue_sweeps();
             for id in std::mem::take(&mut self.pool.chores.to_split) {
                 let again = self.splits.try_split(&mut self.site, &mut self.pool, id);
                 self.dispatch_all(again);
@@ -276,7 +284,7 @@ impl PageCache {
             owned_pages: self.pool.owned.len() as u64,
             copied_pages: self.pool.copied_pages().len() as u64,
             cache_bytes: (self.pool.memory_bytes() + self.router.routes.memory_bytes()) as u64,
-            pending_writes: self.site.pending.keeper().writes_left() as u64,
+            pending_writes: self.site.pending.keeper.writes_left() as u64,
             ..self.site.counters
         }
     }
@@ -289,8 +297,10 @@ impl PageCache {
         !self.has_pages()
             && self.router.routes.fetching.is_empty()
             && self.router.routes.surveying.is_empty()
-            && !self.has_backlog()
-            && self.site.pending.keeper().is_idle()
+            && self.intake.is_empty()
+            && self.programs.postponed.is_empty()
+            && !self.site.listing.is_under_way()
+            && self.site.pending.keeper.is_idle()
             && !self.writers.hold_operations()
             && self.moves.in_flight == 0
             && self.pool.checkpoints.handed_over.is_empty()

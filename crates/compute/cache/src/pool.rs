@@ -10,6 +10,7 @@ use crate::chores::Chores;
 use crate::contents::Contents;
 
 use crate::hollow::{Hollow, Outlines, Remnant};
+use crate::listing::Census;
 use crate::marks::Checkpoints;
 use crate::message::Operation;
 use crate::shared_copies::{Copy, SharedCopies};
@@ -95,6 +96,7 @@ impl Owned {
 #[derive(Default)]
 pub struct Pool {
     pub owned: IndexMap<PageId, Box<Owned>, FxBuildHasher>,
+    pub census: Census,
     pub copies: IndexMap<PageId, Arc<Copy>, FxBuildHasher>,
     /// If the shard has siblings.
     pub shared_copies: Option<Arc<SharedCopies>>,
@@ -146,6 +148,7 @@ impl Pool {
         };
         let (index, previous) = self.owned.insert_full(id, Box::new(owned));
         assert!(previous.is_none() && !self.copies.contains_key(&id), "page {id} came twice");
+        self.census.add(id);
         self.recharge(index);
         index
     }
@@ -162,6 +165,7 @@ impl Pool {
         let (id, owned) = self.owned.swap_remove_index(index).expect("the index is in use");
         assert!(owned.writing.is_none() && owned.sharers.is_empty(), "page {id} left too soon");
         self.bytes -= owned.charged_bytes;
+        self.census.remove(id);
         (id, *owned)
     }
 

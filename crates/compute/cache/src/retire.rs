@@ -127,6 +127,7 @@ impl Pool {
         let link = Link { start: start.clone(), page: id.number };
         // The operation is then the first to make the detour.
         self.awaited.insert(id, vec![operation]);
+        site.list_if_owed(id);
         let version = next_version(contents.stored.version, site.epoch);
         let image = if planted!(retirement_not_repeated) {
             retired.take_image()

@@ -11,6 +11,9 @@ impl PageCache {
     /// Takes in what the last round of reports found. If `is_hurried`, some log is getting long.
     pub fn set_horizon(&mut self, watermark: Timestamp, horizon: Horizon, is_hurried: bool) {
         self.pool.checkpoints.set_horizon(watermark, horizon, is_hurried);
+        let pending_for = self.site.pending.note_round(self.site.now).unwrap_or_default();
+        let lags = pending_for.div_duration_f64(self.site.config.checkpoint_lag);
+        self.loads.pace_drain(&mut self.site, if is_hurried { f64::MAX } else { lags });
     }
 
     /// Writes changed pages as soon as it does while some log is long.

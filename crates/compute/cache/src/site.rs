@@ -6,6 +6,7 @@ use tidepool_base::{Epoch, Incarnation, KeyRange, Moment, PageId, TransactionId,
 use crate::config::Config;
 use crate::directory::{Directory, Homes, OwnerHints};
 use crate::floor::Floors;
+use crate::listing::Listing;
 use crate::message::{Action, Message, Operation, Outcome, REPLAY_NUMBER, Ticket};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
@@ -20,7 +21,8 @@ pub struct Site {
     pub now: Moment,
     pub homes: Homes,
     pub directory: Directory,
-    /// Whether this epoch's directory is complete. Until then, no operation runs.
+    pub listing: Listing,
+    /// Whether every owner has listed its pages for this epoch, or said what it owes. Until then, no operation runs.
     pub is_open: bool,
     /// Whether it is neither leaving nor demoted.
     pub is_staying: bool,
@@ -55,6 +57,7 @@ impl Site {
             now,
             homes: Homes::default(),
             directory: Directory::default(),
+            listing: Listing::default(),
             is_open: false,
             is_staying: false,
             stores_are_full: false,
@@ -71,6 +74,18 @@ impl Site {
     /// An operation of the cache's own, on behalf of no transaction.
     pub fn errand(&self, page: PageId, action: Action) -> Operation {
         Operation::new(TransactionId { node: self.me, number: 0 }, Ticket::NONE, page, action)
+    }
+
+    #[inline]
+    pub fn is_home_of(&self, page: PageId) -> bool {
+        self.is_staying && self.homes.of(page) == self.me
+    }
+
+    /// For a page that its owner gave up in an earlier epoch. An entry at a former home means nothing.
+    pub fn forget_late(&mut self, page: PageId, owner: Incarnation) {
+        if self.is_home_of(page) {
+            self.directory.forget(page, owner);
+        }
     }
 
     pub fn tell_home_of_eviction(&mut self, page: PageId) {

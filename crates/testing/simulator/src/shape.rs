@@ -335,6 +335,8 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             } else {
                 CacheConfig::default().busy_tail_writes
             },
+            pages_per_sweep: [1, 3, 1, 16, CacheConfig::default().pages_per_sweep]
+                [seed as usize % 5],
             max_pending_bytes: if seed % 7 == 5 {
                 1 << (8 + seed / 7 % 8)
             } else {

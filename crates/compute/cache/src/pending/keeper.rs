@@ -13,8 +13,8 @@ use super::writes::PendingWrites;
 use crate::marks::Checkpoints;
 use crate::message::Action;
 
-/// Each has one page loaded at a time.
-const MOST_WALKS_IN_FLIGHT: usize = 64;
+/// Each has one page loaded at a time, at the pace of that page's home.
+const MOST_WALKS_IN_FLIGHT: usize = 128;
 
 #[derive(Default)]
 pub struct Keeper {

@@ -11,11 +11,14 @@ mod kept;
 mod writes;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use keeper::Keeper;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Change, Incarnation, Key, KeyRange, PageId, Timestamp, TreeId, mark, planted};
+use tidepool_base::{
+    Change, Incarnation, Key, KeyRange, Moment, PageId, Timestamp, TreeId, mark, planted,
+};
 use tidepool_btree::ROOT;
 pub use writes::{PendingWrite, PendingWrites};
 
@@ -89,7 +92,8 @@ pub struct Pending {
     parcels_so_far: usize,
     /// What was pending when the recovery turned eager.
     due: VecDeque<(TreeId, PendingWrites)>,
-    keeper: Keeper,
+    pub keeper: Keeper,
+    since: Option<Moment>,
 }
 
 impl Pending {
@@ -98,8 +102,11 @@ impl Pending {
         !self.is_eager && (!self.knows_keepers || self.spans.contains_key(&tree))
     }
 
-    pub fn keeper(&self) -> &Keeper {
-        &self.keeper
+    /// For each round: for how long writes have been pending, through any number of eras.
+    pub fn note_round(&mut self, now: Moment) -> Option<Duration> {
+        self.since =
+            (!self.spans.is_empty() || !self.knows_keepers).then(|| self.since.unwrap_or(now));
+        self.since.map(|since| now - since)
     }
 
     /// The logs are read again. A page that has come from the stores asks anew.
@@ -111,9 +118,9 @@ impl Pending {
             question.owing.clear();
             question.found.clear();
         }
-        let Pending { is_eager, questions_so_far, .. } = *self;
+        let Pending { is_eager, questions_so_far, since, .. } = *self;
         let is_eager = is_eager && !planted!(eager_replay_ends_with_its_era);
-        *self = Pending { is_eager, questions, questions_so_far, ..Pending::default() };
+        *self = Pending { is_eager, questions, questions_so_far, since, ..Pending::default() };
     }
 
     fn send_questions(&mut self, me: Incarnation, outbox: &mut Outbox, from: u64) {

@@ -207,7 +207,6 @@ impl LiveShard {
                     coordinator.handle_message(shard, from, message);
                 }
             }
-            Message::Holdings(pages) => shard.cache.add_holdings(from, pages),
             // The rest are repeated in each epoch.
             _ if !is_current => {}
             Message::Custody(custody) => recovery.replay.note_custody(from, *custody),

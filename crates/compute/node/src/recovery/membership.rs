@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `Entering` | `Entered` from all | no page is in transit, no old timestamp or read right is live |
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
-//! | `Listing` | `Listed` from all | the directory is complete |
+//! | `Listing` | `Listed` from all | each home knows of its pages, or whom to ask |
 //! | `Replaying` | `Dealt`, `Announced` and `Replayed` from all | every logged commit is installed, or pending |
 //! | `Relocking` | `Relocked` from all | open and prepared transactions hold their locks again |
 //!
@@ -151,9 +151,7 @@ impl Recovery {
             let custody = Box::new(shard.cache.custody());
             shard.broadcast(Message::Custody(custody));
         }
-        for (home, pages) in shard.cache.holdings() {
-            shard.send(home, Message::Holdings(pages));
-        }
+        shard.cache.list_pages();
         let pledged = shard.table_locks.pledged();
         if !pledged.is_empty() && !planted!(newcomer_misses_pledged_table) {
             shard.broadcast(Message::TableLock(TableLockMessage::Pledged(pledged)));
