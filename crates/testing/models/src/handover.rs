@@ -1,6 +1,6 @@
 //! One page changing hands among three nodes, while members change and logs are trimmed.
 //!
-//! Follows `compute/cache/src/{handover,epoch,checkpoint}.rs` and `compute/node/src/{membership,rounds}.rs`. Links
+//! Follows `compute/cache/src/{handover,epoch,listing,checkpoint}.rs` and `compute/node/src/{membership,rounds}.rs`. Links
 //! keep their order. An evicted node goes on acting until the stores stop it, which covers a crash,
 //! a pause and a cut alike. A commit is logged and installed in one step: the watermark holds the
 //! logs back in between, and this is about what holds them back afterwards.
@@ -21,6 +21,10 @@ pub enum Safeguard {
     ListUnsettled,
     /// And every page of a node that has skipped a view.
     ListAfterSkipping,
+    /// A home loads no page while an owner that owes it a list has yet to say whether it has that one.
+    Search,
+    /// A list that is unfinished at the next epoch is still owed.
+    OweOn,
     /// A home heeds what it is told in an earlier epoch of the era.
     HeedLateNews,
     /// A page does not move while it is being written.
@@ -68,11 +72,20 @@ struct Page {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Message {
     Enter,
-    Holdings { has_page: bool },
+    Holdings {
+        has_page: bool,
+        owes: bool,
+    },
+    /// The answer to a search, or the end of a list. For one page they are the same.
+    Searched {
+        has_page: bool,
+    },
     MayMove,
     Move,
     Page(Page),
-    PageReceived { was_dirty: bool },
+    PageReceived {
+        was_dirty: bool,
+    },
     Arrived,
     Evicted,
 }
@@ -94,6 +107,8 @@ struct Node {
     page: Option<Page>,
     /// Its page has an entry at its home, and need not be listed.
     is_known: bool,
+    owes: bool,
+    debtors: [bool; NODES],
     is_loading: bool,
     writing: Option<Image>,
     departing_to: Option<NodeId>,
@@ -132,7 +147,9 @@ pub enum Action {
     Rehome(NodeId),
     LearnView(NodeId),
     Fence(NodeId),
-    List(NodeId),
+    /// With whether it leaves its page for later.
+    List(NodeId, bool),
+    FinishListing(NodeId),
     Replay,
     Deliver {
         from: NodeId,
@@ -195,10 +212,11 @@ impl State {
         }
         node.is_known = keeps_home
             && was_open
+            && (!node.owes || !model.has(Safeguard::OweOn))
             && (epoch == node.epoch + 1 || !model.has(Safeguard::ListAfterSkipping))
             && (node.departing_to.is_none() || !model.has(Safeguard::ListUnsettled));
         (node.epoch, node.departing_to) = (epoch, None);
-        (node.entered, node.listed) = Default::default();
+        (node.entered, node.listed, node.debtors, node.owes) = Default::default();
         node.entered[me] = true;
         if view.era > before.era {
             (node.marks_in_transit, node.has_handed_over) = (0, false);
@@ -244,8 +262,10 @@ impl Handover {
             _ if !is_current && (home != me || !self.has(Safeguard::HeedLateNews)) => {}
             Message::Arrived => node.directory = Entry::Owner(from),
             Message::Evicted => node.directory = Entry::Nobody,
-            Message::Holdings { has_page } => {
+            Message::Holdings { has_page, .. } | Message::Searched { has_page } => {
                 node.listed[from] |= is_current;
+                node.debtors[from] =
+                    is_current && matches!(message, Message::Holdings { owes: true, .. });
                 if has_page {
                     node.directory = Entry::Owner(from);
                 }
@@ -267,14 +287,20 @@ impl Handover {
         state.send(me, to, Message::Page(page));
     }
 
-    fn list(&self, state: &mut State, me: NodeId) {
+    fn list(&self, state: &mut State, me: NodeId, is_put_off: bool) {
         let (home, node) = (state.view_of(me).home, &mut state.nodes[me]);
         node.listed[me] = true;
         let is_known = std::mem::take(&mut node.is_known);
-        let holds =
-            node.page.is_some() && !is_known || node.is_loading && self.has(Safeguard::ListLoading);
+        node.owes = is_put_off && node.page.is_some() && !is_known && home != me;
+        let owes = node.owes;
+        let holds = node.page.is_some() && !is_known && !owes
+            || node.is_loading && self.has(Safeguard::ListLoading);
         for peer in (0..NODES).filter(|&peer| peer != me) {
-            state.send(me, peer, Message::Holdings { has_page: holds && peer == home });
+            state.send(
+                me,
+                peer,
+                Message::Holdings { has_page: holds && peer == home, owes: owes && peer == home },
+            );
         }
     }
 
@@ -309,7 +335,9 @@ impl Handover {
         actions.extend(node.writing.map(|_| Action::FinishWrite(me)));
         let Some(page) = node.page else {
             let is_free = view.home == me && node.directory == Entry::Nobody && !node.is_loading;
-            let may_load = is_free && state.has_directory(me) && state.loads < self.loads;
+            let is_sure = !node.debtors.contains(&true) || !self.has(Safeguard::Search);
+            let may_load =
+                is_free && is_sure && state.has_directory(me) && state.loads < self.loads;
             return actions.extend(may_load.then_some(Action::StartLoad(me)));
         };
         if state.is_open(me) && state.committed.count_ones() < self.commits.into() {
@@ -372,7 +400,10 @@ impl Model for Handover {
             } else if usize::from(node.epoch) < state.views.len() - 1 {
                 actions.push(Action::LearnView(me));
             }
-            actions.extend(self.may_list(state, me).then_some(Action::List(me)));
+            if self.may_list(state, me) {
+                actions.extend([Action::List(me, false), Action::List(me, true)]);
+            }
+            actions.extend(node.owes.then_some(Action::FinishListing(me)));
             self.page_actions(state, me, actions);
         }
         match state.round {
@@ -407,7 +438,13 @@ impl Model for Handover {
                 state.fenced[me] = true;
                 state.nodes[me] = Node::default();
             }
-            Action::List(me) => self.list(&mut state, me),
+            Action::List(me, is_put_off) => self.list(&mut state, me, is_put_off),
+            Action::FinishListing(me) => {
+                let (home, node) = (state.view_of(me).home, &mut state.nodes[me]);
+                node.owes = false;
+                let has_page = node.page.is_some() && node.departing_to.is_none();
+                state.send(me, home, Message::Searched { has_page });
+            }
             Action::Replay => {
                 if state.logged != 0 && self.has(Safeguard::Replay) {
                     let owner = state.members().find(|&node| state.nodes[node].page.is_some())?;

@@ -62,6 +62,7 @@ fn handover_needs_each_safeguard() {
         AwaitEntering,
         ListLoading,
         ListUnsettled,
+        Search,
         HeedLateNews,
         StayWhileWriting,
         MarkInTransit,
@@ -70,9 +71,11 @@ fn handover_needs_each_safeguard() {
     ] {
         expect_violation(safeguard, refute(handover(Some(safeguard))));
     }
-    let skipping = handover(Some(ListAfterSkipping));
-    let skipping = handover::Handover { commits: 0, moves: 0, view_changes: 2, ..skipping };
-    expect_violation(ListAfterSkipping, refute(skipping));
+    for safeguard in [ListAfterSkipping, OweOn] {
+        let model = handover(Some(safeguard));
+        let model = handover::Handover { commits: 0, moves: 0, view_changes: 2, ..model };
+        expect_violation(safeguard, refute(model));
+    }
 }
 
 #[test]

@@ -45,6 +45,8 @@ impl StoredPages {
                     && Page::is_cut_image(bytes)
                     && Page::from_stored(bytes).is_ok_and(|page| page.retired().is_some())
                     && self.promised.get(page).is_none_or(|promised| promised.0 < *version)
+                    // Every version that can outrank an acknowledged retirement is retired too.
+                    && !self.is_retired(*page)
                 {
                     let highest = self.in_doubt.entry(*page).or_default();
                     *highest = (*version).max(*highest);
