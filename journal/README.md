@@ -66,6 +66,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A short lease from a quorum of the voters](leases-from-the-voters.md)
 - [Clocks that stop with their machine](clocks-that-stop.md)
 - [Evictions in a row](evictions-in-a-row.md)
+- [Opening first, and replaying lazily](lazy-replay.md)
+- [Epochs that cost the same for any cache](cheap-epochs.md)
 - [Demanding that the rate comes back](rates-after-faults.md)
 - [Leases while an entry is slow to commit](leases-beside-slow-disks.md)
 - [What failures cost, measured](control-plane-timings.md)

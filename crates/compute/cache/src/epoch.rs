@@ -12,8 +12,9 @@
 //! entered, so that no page is still on its way here, and [`PageCache::open`] once every member has done that.
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId, Shortcut, mark, planted};
+use tidepool_base::{Incarnation, PageId, Shortcut, mark, planted, prefetch};
 
+use crate::batch::BATCH;
 use crate::departures::Custody;
 use crate::directory::{Homes, Shift};
 use crate::floor::Floors;
@@ -86,7 +87,15 @@ impl PageCache {
         self.moves.in_flight = 0;
         self.pool.awaited.values_mut().for_each(Vec::clear);
         self.pool.checkpoints.forget_marks();
-        for owned in self.pool.owned.values_mut() {
+        for index in 0..self.pool.owned.len() {
+            if let Some((_, ahead)) = self.pool.owned.get_index(index + BATCH) {
+                prefetch(&ahead.contents.locks);
+                prefetch(&ahead.contents.unsaved);
+                prefetch(&ahead.sharers);
+                prefetch(&ahead.deferred);
+                prefetch(&ahead.writing);
+            }
+            let owned = &mut self.pool.owned[index];
             owned.contents.locks = LockTable::default();
             (owned.sharers, owned.deferred) = Default::default();
             let unsaved = owned.contents.unsaved.map(|unsaved| unsaved.mark);

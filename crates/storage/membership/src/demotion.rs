@@ -19,6 +19,8 @@ const INTERVAL: Duration = Duration::from_millis(50);
 const LEAST_SLOW: Duration = Duration::from_millis(10);
 const LEAST_LOSS_PER_MILLE: u32 = 25;
 const OUTLIER_RATIO: u32 = 4;
+/// A slow member holds up everyone, so the less its share is missed, the longer it must be prompt. Up to so many times.
+const MOST_CAUTION: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Demotions {
@@ -64,6 +66,11 @@ impl Demotions {
         }
 
         let (field, mut due) = (Field::of(view, reports), Vec::new());
+        let count = |has_duty: fn(&Member) -> bool| {
+            view.members.iter().filter(|it| has_duty(it)).count() as u32
+        };
+        let caution = (count(Member::is_staying) / (2 * count(Member::is_demoted)).max(1))
+            .clamp(1, MOST_CAUTION);
         for member in view.members.iter().filter(|it| !it.is_leaving()) {
             let case = self.cases.entry(member.incarnation).or_default();
             match (field.pace_of(member.incarnation).unwrap_or(Pace::Unclear), case.is_demoted) {
@@ -77,7 +84,8 @@ impl Demotions {
                 (_, false) => case.evidence = case.evidence.saturating_sub(elapsed),
                 (pace @ (Pace::Prompt | Pace::Tolerable), true) => {
                     case.evidence += if pace == Pace::Prompt { elapsed } else { elapsed / 2 };
-                    due.extend((case.evidence >= case.term).then_some((None, member.incarnation)));
+                    let term = LONGEST_DEMOTION.min(case.term * caution);
+                    due.extend((case.evidence >= term).then_some((None, member.incarnation)));
                 }
                 (Pace::Unclear, true) => case.evidence = case.evidence.saturating_sub(elapsed),
                 (Pace::Slow(_), true) => case.evidence = case.evidence.saturating_sub(8 * elapsed),
@@ -259,6 +267,18 @@ mod tests {
             assert_eq!(cluster.run(term, &[]), [1]);
             assert_eq!(cluster.run(1200, &[]), [0; 0]);
         }
+    }
+
+    #[test]
+    fn a_large_cluster_is_in_no_hurry_for_a_share_that_it_hardly_misses() {
+        let mut cluster = Cluster::of(24);
+        assert_eq!(cluster.run(1100, &[1]), [1]);
+        assert_eq!(cluster.run(32_000, &[]), [1]);
+        assert_eq!(cluster.run(1200, &[]), [0; 0]);
+
+        let mut cluster = Cluster::of(24);
+        assert_eq!(cluster.run(9000, &[1, 2, 3, 4, 5, 6, 7]).len(), 7);
+        assert_eq!(cluster.run(6000, &[]).len(), 4);
     }
 
     #[test]

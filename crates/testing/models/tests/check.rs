@@ -4,8 +4,8 @@ mod common;
 
 use common::expect_violation;
 use tidepool_models::{
-    chains, confirmations, ghosts, guesses, handover, healing, inheritance, intents, leases,
-    refute, retiring, sealing, spool, standing_in, switchover, verify, voters, witnesses,
+    chains, confirmations, ghosts, guesses, handover, healing, inheritance, intents, lazy_replay,
+    leases, refute, retiring, sealing, spool, standing_in, switchover, verify, voters, witnesses,
 };
 
 fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
@@ -14,6 +14,10 @@ fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
 
 fn handover(without: Option<handover::Safeguard>) -> handover::Handover {
     handover::Handover { without, commits: 1, moves: 1, loads: 2, view_changes: 1 }
+}
+
+fn lazy_replay(without: Option<lazy_replay::Safeguard>) -> lazy_replay::LazyReplay {
+    lazy_replay::LazyReplay { without, commits: 2, deaths: 2 }
 }
 
 fn ghosts(without: Option<ghosts::Safeguard>) -> ghosts::Ghosts {
@@ -75,6 +79,30 @@ fn handover_needs_each_safeguard() {
         let model = handover(Some(safeguard));
         let model = handover::Handover { commits: 0, moves: 0, view_changes: 2, ..model };
         expect_violation(safeguard, refute(model));
+    }
+}
+
+#[test]
+fn lazy_replay_is_safe() {
+    println!("lazy replay: {} states", verify(lazy_replay(None)));
+}
+
+#[test]
+fn lazy_replay_needs_each_safeguard() {
+    use lazy_replay::Safeguard::*;
+    for safeguard in [
+        ByFences,
+        NewestFirst,
+        SameWatermark,
+        StayEager,
+        HeirAsks,
+        OnArrival,
+        TakingDirties,
+        TrimBehindPending,
+        ReadFormerLogs,
+        NoWordForPending,
+    ] {
+        expect_violation(safeguard, refute(lazy_replay(Some(safeguard))));
     }
 }
 

@@ -3,14 +3,10 @@
 mod common;
 
 use common::expect_violation;
-use tidepool_models::{lazy_replay, lazy_turns, ordered_ids, refute, register, verify};
+use tidepool_models::{lazy_turns, ordered_ids, refute, register, verify};
 
 fn ordered_ids(without: Option<ordered_ids::Safeguard>) -> ordered_ids::OrderedIds {
     ordered_ids::OrderedIds { without, ids: 7 }
-}
-
-fn lazy_replay(without: Option<lazy_replay::Safeguard>) -> lazy_replay::LazyReplay {
-    lazy_replay::LazyReplay { without, commits: 2, deaths: 2 }
 }
 
 fn register(without: Option<register::Safeguard>) -> register::Register {
@@ -60,30 +56,6 @@ fn lazy_turns_need_each_safeguard() {
         KeepPlaces,
     ] {
         expect_violation(safeguard, refute(lazy_turns::LazyTurns { without: Some(safeguard) }));
-    }
-}
-
-#[test]
-fn lazy_replay_is_safe() {
-    println!("lazy replay: {} states", verify(lazy_replay(None)));
-}
-
-#[test]
-fn lazy_replay_needs_each_safeguard() {
-    use lazy_replay::Safeguard::*;
-    for safeguard in [
-        ByFences,
-        NewestFirst,
-        SameWatermark,
-        StayEager,
-        HeirAsks,
-        OnArrival,
-        TakingDirties,
-        TrimBehindPending,
-        ReadFormerLogs,
-        NoWordForPending,
-    ] {
-        expect_violation(safeguard, refute(lazy_replay(Some(safeguard))));
     }
 }
 

@@ -237,9 +237,12 @@ impl LiveShard {
     }
 
     fn learn(&mut self, view: View) {
-        if let Some(view) =
-            self.postponed.consider(view, &self.services.standing, self.services.now)
-        {
+        if let Some(view) = self.postponed.consider(
+            self.services.me,
+            view,
+            &self.services.standing,
+            self.services.now,
+        ) {
             self.enter(view);
         }
     }

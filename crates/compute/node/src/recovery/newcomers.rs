@@ -1,17 +1,17 @@
-//! A view that only adds members waits until one of them is ready for it.
+//! A view that only adds or demotes members waits until one of them is ready for it.
 //!
-//! Entering closes a shard until all have entered, and a new node must first start its shards and make its links. So the others
-//! work on in the old epoch until a message of the new one comes, which is normally the newcomer's at the first barrier. That is as
+//! Entering closes a shard until all have entered. A new node must first start its shards and make its links, and a slow one must get its turn. So the others
+//! work on in the old epoch until a message of the new one comes, which is normally that node's at the first barrier. That is as
 //! safe as a view that is slow to arrive: no epoch opens until every member has entered it.
 
 use std::time::Duration;
 
-use tidepool_base::control::View;
-use tidepool_base::{Epoch, Moment};
+use tidepool_base::control::{Member, View};
+use tidepool_base::{Epoch, Incarnation, Moment, Shortcut};
 
 use crate::standing::Standing;
 
-/// Then they enter anyway, so that a newcomer which can't be heard is complained of.
+/// Then they enter anyway, so that a node which can't be heard is complained of.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -19,14 +19,19 @@ pub struct PostponedView(Option<(View, Moment)>);
 
 impl PostponedView {
     /// Returns the view if it is to be entered now.
-    pub fn consider(&mut self, view: View, standing: &Standing, now: Moment) -> Option<View> {
+    pub fn consider(
+        &mut self,
+        me: Incarnation,
+        view: View,
+        standing: &Standing,
+        now: Moment,
+    ) -> Option<View> {
         if self.0.as_ref().is_some_and(|(known, _)| known.epoch >= view.epoch) {
             return None;
         }
         let since = self.0.take().map_or(now, |(_, since)| since);
-        let newcomers = view.members.strip_prefix(&standing.view.members[..]).unwrap_or_default();
         let is_later = view.era == standing.view.era && view.epoch > standing.view.epoch;
-        if newcomers.is_empty() || !is_later || !standing.is_open() {
+        if !is_later || !standing.is_open() || !awaits_others(&standing.view, &view, me) {
             return Some(view);
         }
         self.0 = Some((view, since));
@@ -42,4 +47,14 @@ impl PostponedView {
     pub fn take_if_overdue(&mut self, now: Moment) -> Option<View> {
         self.0.take_if(|(_, since)| now - *since >= PATIENCE).map(|(view, _)| view)
     }
+}
+
+fn awaits_others(old: &View, new: &View, me: Incarnation) -> bool {
+    let may_wait = |(was, is): (&Member, &Member)| {
+        let is_demotion = was.incarnation == is.incarnation && was.is_staying() && is.is_demoted();
+        was == is || is_demotion && !is.shards().any(|it| it == me) && Shortcut::OpenListing.is_on()
+    };
+    new.members.len() >= old.members.len()
+        && new.members != old.members
+        && old.members.iter().zip(&new.members).all(may_wait)
 }

@@ -138,8 +138,12 @@ impl Cluster {
     }
 
     pub fn demote(&mut self, number: u32) {
+        self.assign(number, Duty::Demoted(Slowness::Delay { millis: 50 }));
+    }
+
+    pub fn assign(&mut self, number: u32, duty: Duty) {
         let member = self.view.members.iter_mut().find(|it| it.incarnation.0 == number);
-        member.expect("it is a member").duty = Duty::Demoted(Slowness::Delay { millis: 50 });
+        member.expect("it is a member").duty = duty;
         self.start_epoch();
     }
 

@@ -117,6 +117,32 @@ fn a_cached_page_gets_a_dead_writers_last_commit_before_anyone_opens() {
     assert_eq!(value_at_the_end(), Some(0));
 }
 
+/// The stored leaf has a later deletion of another key. Once it had forgotten that, it would decline the insert.
+#[test]
+fn a_leaf_is_not_pruned_before_it_has_its_pending_writes() {
+    let _lazily = lazily();
+    let value_at_the_end = || {
+        let mut cluster = start(3, |_| {});
+        let writer = cluster.begin(2);
+        cluster.submit(writer, commit([put(100, 1)]));
+        assert_eq!(cluster.answer(writer), Ok(Reply::Committed));
+        cluster.slow_link = Some((2, 3));
+        cluster.end(writer);
+        cluster.commit(1, [delete(99)]);
+        (0..7).for_each(|_| cluster.rest());
+        cluster.slow_link = None;
+        cluster.rest();
+        cluster.unreadable = Some(TREE);
+        cluster.replace(&[3], []);
+        cluster.rest();
+        cluster.unreadable = None;
+        cluster.read_latest(1, 100)
+    };
+    assert_eq!(value_at_the_end(), Some(1));
+    let _bug = Planted::new("pruned_before_pending_writes");
+    assert_eq!(value_at_the_end(), None);
+}
+
 #[test]
 fn a_replay_that_has_too_much_to_keep_installs_it_all() {
     let _lazily = lazily();

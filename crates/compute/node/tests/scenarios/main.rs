@@ -24,6 +24,7 @@ mod intents;
 mod lazy_replay;
 mod leafwise;
 mod leases;
+mod listing;
 mod local_locks;
 mod lulls;
 mod old_snapshots;

@@ -1,0 +1,22 @@
+# Epochs that cost the same for any cache
+
+**The problem.** A demoted node is home to nothing, so it listed all its pages behind a barrier, at its own slow pace. With 2.7 GiB a thread and a tenth of a core, that closed the cluster
+for 0.39 s, and with 7 GiB for 0.63 s. Each epoch also walked every directory and all outlines. On 24 machines, five nodes were demoted nine times in a minute.
+
+| Option | What decided |
+|---|---|
+| Open, and hold only the operations on buckets that have moved | Nearly every client soon needs one, so the wait would only change its name |
+| Keep the old homes until the lists are done, and then switch | The slow node stays home for longer, and each eviction of a page must be told to two homes |
+| Ask the former home | It knows only the last epoch, so epochs that overlap need a second way |
+| Ask every owner that has yet to finish | A newcomer would ask 95 shards about each page |
+| **Ask the owners that have pages in that bucket** (`listing.rs`) | A count for each bucket costs two bytes, and debts simply carry over to the next epoch |
+
+Three smaller costs went too. A former home drops its entries and outlines in steps, and at once only if it may get a bucket back before it has finished. A newcomer's lots are drawn when a bucket is first needed.
+And the others enter a demotion's epoch only when the slow node has, as they do for a join.
+
+**Pages do not carry their era.** A dozen places would have had to check it before they touch a page's locks. Only an eviction walks the cache now, and it fetches each page's few lines ahead.
+
+**Flapping.** A node that is slow only under load looks well as soon as it has none, and got its share back after 4 s. That time now grows with how little the cluster misses the share, to 32 s for one node of 24.
+
+**A demoted node still gives up its cold pages.** Its roles and hot pages go first, as before. To keep the rest would make each first use wait for the slow node, 10 ms or more, where the stores take about one.
+A share in proportion to a node's speed was not built: a transfer waits for the slowest of its owners, however small that one's share is.

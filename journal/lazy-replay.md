@@ -1,0 +1,28 @@
+# Opening first, and replaying lazily
+
+**The problem.** With history beyond the caches, nearly every transfer changes another leaf of an index, which stays unsaved for 4 to 12 s. After one of three nodes died at
+24,000 transfers a second, the replay read 60,700 pages, and no one was served for 2.5 s. Every node also dropped its outlines, which cost a quarter of the rate for a long time.
+[An earlier entry](replaying-less.md) had put the gain of laziness at 0.25 s, but it measured with everything cached.
+
+[The README](../crates/compute/cache/src/pending/README.md) has the design. These choices were made by reasoning, and only the one in bold was built.
+
+| Question | Option | What decided |
+|---|---|---|
+| Which writes may a cached page lack? | Any; check each page against the sorted writes | It walks every cache and every outline |
+| | Those under its locks when the era ended | Least work, but wrong for any write that takes no lock, such as a waived claim, and for the next such shortcut |
+| | **Those above the watermark** | It rests on one fact that pruning needs anyway. They are about 0.15 s of commits, but their pages must be read before anyone opens |
+| Who holds a pending write? | The home of the page that its parent names | The link may be stale, and the true leaf's home would never know |
+| | Whoever read it in a log | Each load would ask every shard |
+| | A keeper for each range of keys | The ranges must be agreed before the dead node's log has been seen |
+| | **Four keepers for each tree** | No agreement at all: each says afterwards what it has |
+| When does a keeper forget a write? | As it hands it out | Two detours may ask for the same retired page, and the one with the empty answer may get there first |
+| | **When a leaf says that it has it** | It also ends the many writes whose leaves were never lost |
+| How fast is the drain? | 64 reads in flight for each keeper | Built first. On saturated cores the clients got 35% of their rate for 3 s |
+| | **One for each home, doubling every 2 s** | It is quick while cores and disks are idle, and yields while they are not |
+
+**What the design had wrong.**
+
+- It had cached pages take their writes before the opening, and outlines dropped if a write falls within them. Both need a walk of the cache. Installing the newest writes by their keys does both jobs.
+- It missed retired leaves. The keys that an heir has absorbed lie outside its stored fences.
+- A replay that starts again must not go by a later watermark. We first took the latest among the members that had pages, which can rise once the first replay has loaded some. Reading found that, and the model now has it.
+- An eager replay is still needed, as a bound on memory. A page that it has loaded lacks writes *below* the watermark until it ends, so the next replay must be eager too.
