@@ -11,7 +11,7 @@ const TABLES: &str = "
     CREATE TABLE outbox (id int PRIMARY KEY, label text, state text);
     CREATE INDEX ON outbox (label) WHERE state = 'new'";
 const SCANS: [&str; 5] = [
-    "SELECT n FROM jobs WHERE n > 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    "SELECT n FROM jobs WHERE n > 0 ORDER BY id LIMIT 1 FOR SHARE SKIP LOCKED",
     "SELECT n FROM jobs ORDER BY id DESC LIMIT 5",
     "SELECT count(*) FROM jobs",
     "SELECT id FROM outbox WHERE state = 'new' ORDER BY label LIMIT 5",
