@@ -10,6 +10,8 @@ The times are from a busy machine, three nodes, and a build with assertions, so 
 **Chosen** (`unread_parents`): the check counts as a read only if it fails, or if a savepoint undoes it. All that it learns is that the row is there, and its key share keeps that
 true until the commit, where a writer has its place. We did not validate the parent's marks of deletion at the commit instead: the lock already rules those out.
 
+Beside two clients that change the balance without pause, 1,289 of 1,351 inserts failed, and now none of 1,413.
+
 An undone check is validated only for a writer. It found the snapshot's row, so a transaction that ends with no writes needs nothing more.
 
 ## Bound lists
@@ -52,6 +54,8 @@ stored expressions. An OR may hold a subquery, a setting or a STABLE function, i
 | **Assume that the key has been free since the transaction began** | Built, as `guarded_inserts`. That premise exists, and waits only briefly. |
 
 It is the read that is assumed, so EXISTS, an anti join, a left join and `count(*) = 0` are alike. A statement that has found a row lately, or has not written the key that it looked for, reads.
+
+If a rival's insert of the key commits during that brief wait, the second run sees its row and inserts nothing, as if it had arrived a moment later. After a longer wait it gets 23505, as in PostgreSQL.
 
 Our first build gained nothing: the statement still settled all premises as it began, since its plan reads a table. Now 300 rows take 10 ms, against 60 before, and 7 with ON CONFLICT.
 
