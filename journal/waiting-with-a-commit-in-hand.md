@@ -41,4 +41,8 @@ The third try is the second, with what made it fail taken out (`cache/src/stalls
 | Send back at once if the holder is open | The owner can't tell an open holder from one whose commit is on its way. Each collision of two transfers would cost a run. |
 | Send crowds back too, and let their second runs share | Of two sharers that go on to read, one must run again after all. And a follower in a chain is by its nature ahead of its lock. |
 
+**Wrong guess.** That a shard's last commits tell how long a trip takes. It has none at first, so it sent back whoever waited for two trips, and the simulator's payday fell to half
+its rate in four seeds of eight. The owner now judges, by its heartbeats too. And a second run that found its row free assumed nothing to its end, and took the fee exclusively. It now
+assumes again once it is as far as the first run came.
+
 So a crowd still runs as if it had come later. That is not shown to be impossible. But to be exact, each of a crowd must have the row to itself, which is the convoy of the table above.

@@ -127,6 +127,11 @@ impl PageCache {
                     deferred.extract_if(.., is_awaited).for_each(|it| outbox.requeue(it));
                 }
             }
+            Action::Lock { ref key, ref want, .. }
+                if want.incumbent_at.is_some() && want.is_outdated_by(leaf(page).newest(key).1) =>
+            {
+                outbox.answer(caller, Outcome::Refused);
+            }
             Action::Lock { ref key, want: Want { incumbent_at: Some(since), .. }, .. }
                 if locks.may_have_left(key, since, page) =>
             {
@@ -155,7 +160,15 @@ impl PageCache {
                 };
                 outbox.answer(caller, outcome);
             }
-            Action::Lock { .. } => {
+            Action::Lock { ref key, ref want, wait } => {
+                // If it must ask again after an eviction, it dates its row by the newest timestamp that it knows.
+                if wait
+                    && want.lacks_snapshot()
+                    && !locks.is_free(key)
+                    && locks.may_have_left(key, self.site.floors.well_known(), page)
+                {
+                    outbox.answer(caller, Outcome::Dated(leaf(page).newest(key).1));
+                }
                 let admitted = locks.admit_follower(operation);
                 if admitted
                     .is_none_or(|it| self.writers.lock(locks, it, caller, leaf(page), outbox))
@@ -167,9 +180,8 @@ impl PageCache {
             Action::Cancel { key, waiting } => {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
             }
-            Action::Stamped { key } => locks.note_stamped(&key, transaction, leaf(page), outbox),
-            Action::Committing { key, answered } => {
-                locks.note_committing(&key, transaction, answered, leaf(page), outbox)
+            Action::Advance { key, state, answered } => {
+                locks.advance(&key, (transaction, state), answered, leaf(page), outbox)
             }
             Action::Offer { key, version, draft } => {
                 locks.offer(&key, OfferId { transaction, version }, draft, leaf(page), outbox);
@@ -180,7 +192,7 @@ impl PageCache {
             }
             Action::Install { key, timestamp, change, .. } => {
                 let rows = page.leaf_mut().expect("rows are on leaves");
-                locks.note_install(&key, transaction, &change, rows, outbox);
+                locks.note_install(&key, (transaction, timestamp), &change, rows, outbox);
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.
                 let is_new = rows.install(&key, timestamp, change);

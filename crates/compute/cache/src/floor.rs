@@ -73,6 +73,11 @@ impl Floors {
         traces.released_at = traces.looked_at;
     }
 
+    /// Every shard has heard of this one.
+    pub fn well_known(&self) -> Timestamp {
+        self.floor
+    }
+
     pub fn round(&self) -> Round {
         self.round
     }

@@ -193,7 +193,7 @@ impl Owned {
             Action::Intend { intents, .. } => {
                 has_room(intents.iter().map(|(key, it)| Leaf::size_of_row(key, it)).sum())
             }
-            Action::Release { .. } | Action::Stamped { .. } | Action::Committing { .. } => true,
+            Action::Release { .. } | Action::Advance { .. } => true,
             Action::Read { .. } if planted!(hollow_page_is_read) => true,
             _ => false,
         }

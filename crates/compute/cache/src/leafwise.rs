@@ -62,7 +62,7 @@ pub(crate) fn install_many(
 ) -> Vec<Operation> {
     let (leaf, mut unblocked) = (page.leaf_mut().expect("rows are on leaves"), Vec::new());
     for (key, change) in changes {
-        locks.note_install(&key, caller.transaction, &change, leaf, outbox);
+        locks.note_install(&key, (caller.transaction, timestamp), &change, leaf, outbox);
         leaf.install(&key, timestamp, change);
         unblocked.extend(locks.release(key, (caller.transaction, Locks::All), leaf, outbox));
     }

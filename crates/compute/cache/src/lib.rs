@@ -31,6 +31,7 @@ mod hollow;
 mod intake;
 mod intents;
 mod leafwise;
+mod line;
 mod listing;
 mod loads;
 mod local_locks;
@@ -76,8 +77,9 @@ mod warming;
 pub use crate::batch::BATCH as WARMING_BATCH;
 pub use crate::config::{Config, Placement};
 pub use crate::departures::Custody;
+pub use crate::line::{Awaits, State, Unstamped};
 pub use crate::message::{
-    Action, Answer, Draft, Handover, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
+    Action, Answer, Draft, Interest, Location, Locks, Message, OfferId, Operation, Outcome, Probe,
     REPLAY_NUMBER, Sight, Ticket, Urgency, Verdict, Want,
 };
 pub use crate::nomination::Nomination;

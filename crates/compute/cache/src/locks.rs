@@ -14,6 +14,7 @@ use tidepool_protocol::{LockMode, Pick, Premise, RowKey};
 
 use crate::escrow::Terms;
 use crate::hoards::Hoards;
+use crate::line::{Awaits, State};
 use crate::local_locks::SharedLock;
 use crate::message::{
     Action, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket, Want,
@@ -22,7 +23,7 @@ use crate::nomination::Grant;
 use crate::outbox::{Caller, Outbox};
 use crate::overtaking::{Overtakers, predecessors};
 use crate::report::{QueuedRow, Wait};
-use crate::row_locks::{Holder, RowLocks, Turn, Waiter, refusal_of};
+use crate::row_locks::{Holder, RowLocks, Waiter, refusal_of};
 use crate::site::Site;
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot. That spares them a 40001.
@@ -172,7 +173,7 @@ impl LockTable {
     /// newest row is then one that no snapshot sees.
     pub fn is_in_flux(&self, key: &[u8]) -> bool {
         let row = self.locks.rows.get(key);
-        row.is_some_and(|row| row.writers().any(|holder| holder.turn != Turn::Exclusive))
+        row.is_some_and(|row| row.writers().any(|it| it.is_shared || it.state > State::Open))
     }
 
     pub fn has_writers(&self) -> bool {
@@ -260,8 +261,9 @@ impl LockTable {
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         self.hoards.note_request(transaction, key);
-        row.make_way_for(transaction);
-
+        if want.awaits != Awaits::Sharers {
+            row.make_way_for(transaction);
+        }
         row.has_had_deleter |= want.may_take_row();
         let is_upgrade = || row.is_upgrade(transaction, want);
 
@@ -300,13 +302,8 @@ impl LockTable {
             self.settle(&key, leaf, outbox);
             return true;
         };
-        let is_granted = matches!(
-            outcome,
-            Outcome::Granted(_)
-                | Outcome::GrantedInDemand
-                | Outcome::HandedOver(_)
-                | Outcome::Chained { .. }
-        );
+        let is_granted =
+            matches!(outcome, Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Chained { .. });
         outbox.answer(caller, outcome);
         if want.may_take_row() && !row.waiters.is_empty() {
             row.turn_away_behind_deleter(transaction, leaf.newest(key).1, outbox);
@@ -337,36 +334,18 @@ impl LockTable {
         }
     }
 
-    /// Lets a successor in, without waiting for the timestamp.
-    pub fn note_committing(
+    /// Takes in an [`Action::Advance`], and lets in those who need no more.
+    pub fn advance(
         &mut self,
         key: &Key,
-        transaction: TransactionId,
+        (transaction, state): (TransactionId, State),
         answered: Option<Grant>,
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) {
         let Some(row) = self.locks.rows.get_mut(key) else { return };
         answered.into_iter().for_each(|nominee| row.note_answered(nominee));
-        row.note_committing(transaction);
-        row.wake(key, leaf, outbox);
-    }
-
-    /// Lets the next reservation in, without waiting for the log.
-    pub fn note_stamped(
-        &mut self,
-        key: &Key,
-        transaction: TransactionId,
-        leaf: &Leaf,
-        outbox: &mut Outbox,
-    ) {
-        let Some(row) = self.locks.rows.get_mut(key) else { return };
-        row.catch_up_with(transaction);
-        for holder in &mut row.holders {
-            if holder.transaction == transaction && holder.reservation.is_some() {
-                holder.turn = Turn::Stamped;
-            }
-        }
+        row.advance(transaction, state);
         row.wake(key, leaf, outbox);
     }
 
@@ -400,7 +379,7 @@ impl LockTable {
     pub fn note_install(
         &mut self,
         key: &Key,
-        by: TransactionId,
+        (by, timestamp): (TransactionId, Timestamp),
         change: &Change,
         leaf: &Leaf,
         outbox: &mut Outbox,
@@ -414,6 +393,7 @@ impl LockTable {
         if let Some(row) = self.locks.rows.get_mut(key) {
             let dropped = row.chain.install(by, written, outbox);
             row.drop_followers(dropped);
+            row.turn_away_outdated(timestamp, outbox);
         }
     }
 

@@ -14,6 +14,7 @@ use tidepool_protocol::{LockMode, LockedRow, Pick, Premise};
 
 use crate::contents::Contents;
 use crate::intents::WriterState;
+use crate::line::{Awaits, State, Unstamped};
 use crate::local_locks::SharedLock;
 use crate::nomination::{Grant, Nomination};
 
@@ -109,9 +110,12 @@ pub enum Action {
         key: Key,
         locks: Locks,
     },
-    /// The transaction has its place in the order of commits, so the next may reserve the key.
-    Stamped {
+    /// The transaction's increments of the key have reached this state (`line.rs`).
+    Advance {
         key: Key,
+        state: State,
+        /// The nominee that it has given the row itself.
+        answered: Option<Grant>,
     },
     /// Says what the transaction, which holds the key, will write there (`chain.rs`).
     Offer {
@@ -171,12 +175,6 @@ pub enum Action {
         heir: u64,
         /// The heir has stored its rows, so it may drop them.
         is_absorbed_for_good: bool,
-    },
-    /// The transaction's commit has begun, so one that [`Handover::Takes`] may reserve the key.
-    Committing {
-        key: Key,
-        /// The nominee that it has given the row itself.
-        answered: Option<Grant>,
     },
     /// Installs durable intents in place of the locks on their keys, which are in order. It goes on to the right with those
     /// that lie beyond the page.
@@ -245,8 +243,7 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
-            | Action::Stamped { key }
-            | Action::Committing { key, .. }
+            | Action::Advance { key, .. }
             | Action::Offer { key, .. }
             | Action::Install { key, .. }
             | Action::Fill { key, .. }
@@ -287,10 +284,9 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Release { key, .. }
-            | Action::Committing { key, .. }
             | Action::Pledge { key, .. }
             | Action::Redeem { key, .. }
-            | Action::Stamped { key } => key.shorten(),
+            | Action::Advance { key, .. } => key.shorten(),
             Action::LockMany { keys, .. } => keys.iter_mut().for_each(Key::shorten),
             Action::Scan { range, .. } | Action::Validate { range, .. } => {
                 range.start.shorten();
@@ -487,7 +483,10 @@ pub struct Want {
     pub writer: Option<WriterId>,
     /// For one that asks again after an eviction, or a wait for another row: only the row that had the key at this time will do.
     pub incumbent_at: Option<Timestamp>,
-    pub handover: Handover,
+    /// If it is an increment: the state in which it enters the row's line.
+    pub state: State,
+    pub awaits: Awaits,
+    pub interest: Interest,
     /// It first waits for the releases of those holders that have ended, or whose commits are being logged.
     pub outwaits_ended: bool,
     /// Rather than bring a wider row, it is answered with [`Outcome::Large`].
@@ -496,14 +495,14 @@ pub struct Want {
     pub is_ahead: bool,
 }
 
-/// An exclusive reservation's part in a handover (`compute/node/src/transactions/handover.rs`).
+/// Whether a waiter still wants the row once another has written it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Handover {
-    None,
-    /// It need not wait for a holder that is [`Action::Committing`].
-    Takes,
-    /// It was committing when an eviction ended all locks. Its successor may have come back first.
-    Gives,
+pub enum Interest {
+    Lasting,
+    /// Not if that was after [`Want::incumbent_at`], which is its snapshot. It is refused.
+    WhileUnchanged,
+    /// Only if the row still matches its statement. From a long queue it is turned away to look.
+    Conditional,
 }
 
 impl Want {
@@ -518,11 +517,18 @@ impl Want {
             principal: None,
             writer: None,
             incumbent_at: None,
-            handover: Handover::None,
+            state: State::Open,
+            awaits: Awaits::All(State::Stamped),
+            interest: Interest::Lasting,
             outwaits_ended: false,
             most_bytes: None,
             is_ahead: false,
         }
+    }
+
+    /// Whether it no longer wants a key that was written at this time.
+    pub fn is_outdated_by(&self, written: Timestamp) -> bool {
+        self.interest == Interest::WhileUnchanged && self.incumbent_at < Some(written)
     }
 
     /// The size of what the lock would bring, if that is more than its asker has room for.
@@ -586,8 +592,8 @@ pub enum Outcome {
     WrongGuess,
     Sampled(Box<tidepool_protocol::SampledLeaf>),
     Granted(Option<LockedRow>),
-    /// Grants a reservation on a row that is in demand, where [`Action::Stamped`] pays.
-    GrantedInDemand,
+    /// Grants a reservation on a row that is in demand, where [`Action::Advance`] pays.
+    Entered(Unstamped),
     /// Grants a lock on a row that has a chain, where [`Action::Offer`] pays.
     Chained {
         row: LockedRow,
@@ -613,8 +619,6 @@ pub enum Outcome {
     Occupied(Timestamp),
     /// `Refused`, to one that has waited for a row which may leave its key after this time, or has.
     TurnedAway(Timestamp),
-    /// `GrantedInDemand`, beside this holder, which may have no timestamp yet.
-    HandedOver(TransactionId),
     /// `Installed`, but not all on one page.
     Strayed,
     Writer(WriterState),
@@ -625,6 +629,8 @@ pub enum Outcome {
     TooLate(Timestamp),
     /// No answer yet: it still waits, but [`Want::is_ahead`], and the row stands still.
     Stalled,
+    /// No answer yet: the row that it may wait for was written then, and may have come to its key only just before.
+    Dated(Timestamp),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -805,12 +811,10 @@ impl Message {
         matches!(
             self,
             Message::Nomination(_)
-                | Message::Answer(Answer {
-                    outcome: Outcome::GrantedInDemand | Outcome::HandedOver(_),
-                    ..
-                })
+                | Message::Answer(Answer { outcome: Outcome::Entered(_), .. })
                 | Message::Operation(Operation {
-                    action: Action::Stamped { .. } | Action::Offer { draft: Draft::Row(_), .. },
+                    action: Action::Advance { state: State::Stamped, .. }
+                        | Action::Offer { draft: Draft::Row(_), .. },
                     ..
                 })
         )

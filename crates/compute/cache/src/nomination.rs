@@ -15,10 +15,11 @@ use tidepool_btree::Leaf;
 use tidepool_protocol::Premise;
 
 use crate::escrow::Terms;
-use crate::message::{Handover, Message, Outcome, Ticket};
+use crate::line::{Awaits, State};
+use crate::message::{Message, Outcome, Ticket};
 use crate::outbox::Outbox;
 use crate::report::Wait;
-use crate::row_locks::{Holder, RowLocks, Turn, Waiter};
+use crate::row_locks::{Holder, RowLocks, Waiter};
 
 /// A transaction, and the ticket of its lock.
 pub type Grant = (TransactionId, Ticket);
@@ -31,6 +32,8 @@ pub struct Nomination {
     pub nominee: Grant,
     pub page: PageId,
     pub key: Key,
+    /// See [`crate::Unstamped`].
+    pub has_sharers: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,17 +63,16 @@ impl RowLocks {
             self.nominee.is_none() && !it.is_upgrade && Shortcut::Nomination.is_on()
         })?;
         let (caller, want) = (first.operation.caller(), first.want());
-        let (Premise::Allows { increment, is_exclusive: true }, Handover::Takes) =
-            (&want.premise, want.handover)
+        let (Premise::Allows { increment, is_exclusive: true }, Awaits::All(State::InHand)) =
+            (&want.premise, want.awaits)
         else {
             return None;
         };
         let mut blockers = self.holders.iter().filter(|it| it.blocks(caller.transaction, want));
         let patron = blockers.clone().map(|it| (it.transaction, it.grant)).max();
         let patron = patron.filter(|(patron, _)| !patron.is_prepared())?;
-        let is_open_increment = |it: &Holder| {
-            it.transaction == patron.0 && it.reservation.is_some() && it.turn == Turn::Exclusive
-        };
+        let is_open_increment =
+            |it: &Holder| it.transaction == patron.0 && it.is_sole_increment(State::Open);
         let row = leaf.newest(key).0.filter(|_| blockers.all(is_open_increment))?;
         let holder = Holder { is_hastened: true, ..Holder::new(caller, want.mode) };
         let terms = Terms::of(increment, &row)?;
@@ -80,8 +82,9 @@ impl RowLocks {
         self.reserved.add(&terms);
         self.holders.push(Holder { reservation: Some(terms), ..holder });
         let nominee = Nominee { waiter: self.waiters.pop_front()?, patron: patron.0 };
-        let nomination =
-            Nomination { patron, nominee: nominee.grant(), page: caller.page, key: key.clone() };
+        let has_sharers = self.unstamped_before(caller.transaction, false).has_sharers;
+        let (page, key) = (caller.page, key.clone());
+        let nomination = Nomination { patron, nominee: nominee.grant(), page, key, has_sharers };
         outbox.send(patron.0.node, Message::Nomination(Box::new(nomination)));
         (self.nominee, self.still_reports) = (Some(Box::new(nominee)), 0);
         Some(())
@@ -96,9 +99,8 @@ impl RowLocks {
             if self.holders.iter().any(|it| it.blocks(caller.transaction, want)) {
                 return;
             }
-            let predecessor = self.holders.iter().find(|it| it.turn == Turn::Committing);
-            let handed_over = predecessor.map(|it| Outcome::HandedOver(it.transaction));
-            outbox.answer(caller, handed_over.unwrap_or(Outcome::GrantedInDemand));
+            outbox
+                .answer(caller, Outcome::Entered(self.unstamped_before(caller.transaction, false)));
         }
         self.nominee = None;
     }
@@ -113,7 +115,7 @@ impl RowLocks {
         let Some(nominee) = self.nominee.take_if(|it| it.grant().0 == transaction) else { return };
         mark!(nominee_overtakes_patron);
         let of_patron = self.holders.iter_mut().filter(|it| it.transaction == nominee.patron);
-        of_patron.filter(|it| it.reservation.is_some()).for_each(|it| it.turn = Turn::Stamped);
+        of_patron.filter(|it| it.reservation.is_some()).for_each(|it| it.state = State::Stamped);
     }
 
     /// For a transaction that asks for a lock. A patron must not wait for its own nominee.

@@ -13,7 +13,7 @@ use tidepool_protocol::prepared::Hold;
 
 use crate::escrow::Terms;
 use crate::message::Ticket;
-use crate::row_locks::{Holder, RowLocks, Turn};
+use crate::row_locks::{Holder, RowLocks};
 
 impl RowLocks {
     /// Nothing is checked: `sender` has the same locks, or they stood when the last era ended. A repeat changes nothing.
@@ -39,7 +39,7 @@ impl RowLocks {
                     if planted!(pledge_reserves_nothing) { Terms::default() } else { terms };
                 self.reserved.add(&terms);
                 holder.reservation = Some(terms);
-                holder.turn = if *is_exclusive { Turn::Exclusive } else { Turn::Shared };
+                holder.is_shared = !is_exclusive;
             }
             self.holders.push(holder);
         }

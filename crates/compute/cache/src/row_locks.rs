@@ -4,20 +4,23 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Key, Row, Shortcut, Timestamp, TransactionId, planted};
+use tidepool_base::{Edit, Key, Row, Shortcut, Timestamp, TransactionId, planted};
 use tidepool_btree::Leaf;
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
-use crate::message::{Action, Handover, OfferId, Operation, Outcome, Ticket, Want};
+use crate::line::State;
+use crate::message::{Action, Interest, OfferId, Operation, Outcome, Ticket, Want};
 use crate::nomination::Nominee;
 use crate::outbox::{Caller, Outbox};
 use crate::report::Obstacle;
 
 /// A shorter queue keeps the order of arrival.
 const LEAST_WAITERS_FOR_COHORTS: usize = 12;
+/// With fewer, each has the row in turn, and keeps it though it no longer matches, as in PostgreSQL.
+const LEAST_WAITERS_TO_RECHECK: usize = 4;
 /// Each takes a round trip at least, and a holder that waits for no one begins its commit in two.
 const REPORTS_UNTIL_STUCK: u32 = 3;
 
@@ -41,23 +44,12 @@ pub struct Holder {
     /// It stands in for an intent of this writer, for as long as anyone waits for the row.
     pub intent_of: Option<WriterId>,
     pub reservation: Option<Terms>,
-    pub turn: Turn,
+    /// Its reservation overlaps with others that are shared.
+    pub is_shared: bool,
+    pub state: State,
     /// Whether it has been told that the row is in demand, and so will install it at once.
     #[serde(skip)]
     pub is_hastened: bool,
-}
-
-/// Whom a reservation keeps waiting, besides ordinary lockers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Turn {
-    /// Everyone. Ordinary locks count as this.
-    Exclusive,
-    /// Exclusive reservations.
-    Shared,
-    /// No one: whoever reserves now commits later, and sees this commit in any snapshot.
-    Stamped,
-    /// Everyone but a successor, which will itself wait for the timestamp.
-    Committing,
 }
 
 impl Holder {
@@ -78,31 +70,10 @@ impl Holder {
             principal: None,
             intent_of: None,
             reservation: None,
-            turn: Turn::Exclusive,
+            is_shared: false,
+            state: State::Open,
             is_hastened: false,
         }
-    }
-
-    pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
-        let overlaps = match want.premise {
-            _ if self.is_ranked != want.is_ranked && !planted!(sql_rank_shares_with_all) => false,
-            Premise::Allows { is_exclusive: true, .. } => match want.handover {
-                Handover::None => self.turn == Turn::Stamped,
-                Handover::Takes => matches!(self.turn, Turn::Stamped | Turn::Committing),
-                Handover::Gives => self.reservation.is_some(),
-            },
-            Premise::Allows { is_exclusive: false, .. } => {
-                matches!(self.turn, Turn::Shared | Turn::Stamped)
-            }
-            Premise::Successor { may_follow, .. } => may_follow && self.is_chained,
-            Premise::Any | Premise::Entry if self.intent_of.is_some() => true,
-            Premise::Entry => self.is_entry,
-            _ => false,
-        };
-        let is_own = self.transaction == transaction
-            || want.principal == Some(self.transaction)
-            || self.principal == Some(transaction);
-        !is_own && self.mode.conflicts_with(want.mode) && !overlaps
     }
 }
 
@@ -124,9 +95,19 @@ impl Waiter {
         want
     }
 
+    pub fn want_mut(&mut self) -> &mut Want {
+        let Action::Lock { want, .. } = &mut self.operation.action else { unreachable!() };
+        want
+    }
+
     /// Whether the search for deadlocks and the views are to hear of it.
     pub fn is_reported(&self) -> bool {
         self.age > 1 && !self.want().is_ahead
+    }
+
+    fn sets_columns(&self) -> bool {
+        let Premise::Allows { increment, .. } = &self.want().premise else { return false };
+        increment.edits.iter().any(|edit| matches!(edit, Edit::Set { .. }))
     }
 
     pub fn reserves(&self, exclusively: bool) -> bool {
@@ -239,44 +220,19 @@ impl RowLocks {
                 }
                 self.reserved.add(&terms);
                 holder.reservation = Some(terms);
-                if !is_exclusive {
-                    holder.turn = Turn::Shared;
-                } else if want.handover == Handover::Gives {
-                    holder.turn = Turn::Committing;
-                }
-                let is_predecessor =
-                    |it: &&Holder| it.turn == Turn::Committing && it.transaction != transaction;
-                if let Some(predecessor) = self.holders.iter().find(is_predecessor) {
-                    outcome = Outcome::HandedOver(predecessor.transaction);
-                } else if self.has_had_queue && !is_ranked
-                    || *is_exclusive && self.writers().next().is_some()
-                {
-                    outcome = Outcome::GrantedInDemand;
-                }
+                (holder.is_shared, holder.state) = (!is_exclusive, want.state);
+                let unstamped = self.unstamped_before(transaction, holder.is_shared);
+                // It will wait for that one.
+                holder.is_brief &= unstamped.predecessor.is_none();
+                outcome = unstamped.into_outcome(
+                    self.has_had_queue && !is_ranked
+                        || *is_exclusive && self.writers().next().is_some(),
+                );
             }
         }
         holder.is_hastened = !want.is_claim && !matches!(outcome, Outcome::Granted(_));
         self.holders.push(holder);
         Some(outcome)
-    }
-
-    /// A transaction commits only once its predecessor is stamped, though word of that may still be on its
-    /// way here. So a successor need wait only for the last.
-    pub fn note_committing(&mut self, transaction: TransactionId) {
-        self.catch_up_with(transaction);
-        let is_handed_over = |it: &Holder| {
-            it.transaction == transaction && it.reservation.is_some() && it.turn == Turn::Exclusive
-        };
-        if !self.holders.iter().any(is_handed_over) {
-            return;
-        }
-        for holder in &mut self.holders {
-            if is_handed_over(holder) {
-                holder.turn = Turn::Committing;
-            } else if holder.turn == Turn::Committing && holder.transaction != transaction {
-                holder.turn = Turn::Stamped;
-            }
-        }
     }
 
     /// A quiet row trusts no forecast, so a follower waits there until the holder commits. But by way of other rows the holder
@@ -413,9 +369,17 @@ impl RowLocks {
     /// Passes the lock straight to the waiters whose turn it is.
     pub fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
         self.answer_nominee(outbox);
+        let is_long = self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS;
+        if is_long {
+            self.let_sharers_go_first();
+        }
         let mut index = 0;
         while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
-            let waiter = self.waiters.remove(index).expect("it was just seen");
+            let mut waiter = self.waiters.remove(index).expect("it was just seen");
+            // Clients know that it came first, and could tell if a later one passed it.
+            if !is_long && waiter.is_reported() && waiter.sets_columns() {
+                waiter.want_mut().state = State::Open;
+            }
             let caller = waiter.operation.caller();
             let is_ready = waiter.absentees == 0;
             match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
@@ -436,7 +400,9 @@ impl RowLocks {
                 holder.is_hastened = true;
                 outbox.hasten(holder.transaction);
             }
-            self.nominate(key, leaf, outbox);
+            if !(is_long && self.early_waiters().any(|it| it.reserves(false))) {
+                self.nominate(key, leaf, outbox);
+            }
         }
     }
 
@@ -472,6 +438,20 @@ impl RowLocks {
                 outbox.answer(waiter.operation.caller(), outcome);
             }
             !is_refused
+        });
+    }
+
+    /// For an install. Those who have waited for the row as it was need not wait for their turn to hear of that.
+    pub fn turn_away_outdated(&mut self, written: Timestamp, outbox: &mut Outbox) {
+        let is_crowd = self.waiters.len() >= LEAST_WAITERS_TO_RECHECK;
+        self.waiters.retain(|waiter| {
+            let outcome = match waiter.want().interest {
+                _ if waiter.want().is_outdated_by(written) => Outcome::Refused,
+                Interest::Conditional if is_crowd => Outcome::TurnedAway(written),
+                _ => return true,
+            };
+            outbox.answer(waiter.operation.caller(), outcome);
+            false
         });
     }
 

@@ -11,7 +11,7 @@
 
 use tidepool_base::mark;
 
-use crate::message::{Action, Outcome};
+use crate::message::Outcome;
 use crate::outbox::Outbox;
 use crate::row_locks::RowLocks;
 
@@ -24,9 +24,8 @@ impl RowLocks {
         let (is_crowd, still_reports) = (self.waiters.len() >= LEAST_CROWD, self.still_reports);
         let nominee = self.nominee.as_mut().map(|it| &mut it.waiter);
         for waiter in nominee.into_iter().chain(&mut self.waiters) {
-            let Action::Lock { want, .. } = &mut waiter.operation.action else { unreachable!() };
-            want.is_ahead &= !is_crowd;
-            if want.is_ahead && still_reports.min(waiter.age + 1) >= patience {
+            waiter.want_mut().is_ahead &= !is_crowd;
+            if waiter.want().is_ahead && still_reports.min(waiter.age + 1) >= patience {
                 mark!(waiter_is_sent_back);
                 outbox.answer(waiter.operation.caller(), Outcome::Stalled);
             }

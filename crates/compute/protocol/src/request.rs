@@ -155,9 +155,8 @@ pub enum Request {
     Acquire(Vec<KeyLock>),
     /// The same, but it takes none and fails with [`crate::EngineError::WouldWait`] if one is busy.
     TryAcquire(Vec<KeyLock>),
-    /// `Acquire`, for a transaction that has gone on ahead of these locks. It fails with [`crate::EngineError::WouldWait`]
-    /// rather than wait long for a row that stands still, unless a crowd waits there.
-    AcquireAhead(Vec<KeyLock>),
+    /// `Acquire`, which may end its wait early.
+    AcquireWith(Vec<KeyLock>, Proviso),
     /// Keeps pages from forgetting the deletions after this time, while the transaction lasts. The reply is `Unlocked`.
     KeepMarks(Timestamp),
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
@@ -226,6 +225,15 @@ pub enum Request {
     /// locks, and waits until their owners have, so that no one who is told of its end and then asks
     /// without waiting finds them taken. The reply is `Released`.
     LetGo,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Proviso {
+    /// The transaction has gone on ahead of these locks. The request fails with [`crate::EngineError::WouldWait`]
+    /// rather than wait long for a row that stands still, unless a crowd waits there.
+    pub is_ahead: bool,
+    /// Its statement may not match the last row once another has written that. In a long queue it is then turned away.
+    pub is_conditional: bool,
 }
 
 /// One lock of a [`Request::Acquire`].
@@ -400,6 +408,8 @@ pub enum WaitPolicy {
     UnlessTaken,
     /// `Peek`, once those holders have let go whose end anyone may have heard of. It asks each holder.
     Probe,
+    /// For one key: `Wait`, but it is refused as soon as the key has been written after this snapshot.
+    UnlessWrittenAfter(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -464,7 +474,7 @@ pub struct Commit {
     pub is_tentative: bool,
     /// For a tentative one: it fails with [`crate::EngineError::WouldWait`] if a claim is busy.
     pub never_waits: bool,
-    /// Its claims wait only as those of [`Request::AcquireAhead`] do.
+    /// See [`Proviso::is_ahead`].
     pub is_ahead: bool,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,

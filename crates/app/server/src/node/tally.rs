@@ -98,7 +98,7 @@ impl Cause {
             | Request::Reserve { .. }
             | Request::Acquire(_)
             | Request::TryAcquire(_)
-            | Request::AcquireAhead(_)
+            | Request::AcquireWith(..)
             | Request::LeaveChains
             | Request::Unfollow
             | Request::Represent { .. }

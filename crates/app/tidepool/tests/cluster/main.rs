@@ -29,6 +29,7 @@ mod ddl_in_mid_write;
 mod declared_increments;
 mod delegated_shapes;
 mod differential;
+mod doomed_waiters;
 mod drains;
 mod dumps;
 mod encryption;

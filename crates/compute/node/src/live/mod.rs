@@ -162,11 +162,12 @@ impl LiveShard {
             }
             Message::Prompt => {}
             Message::Replay(entries) => recovery.replay.take_on(entries),
-            Message::HandedOver { nominee, ticket, patron, location } => {
+            Message::HandedOver { nominee, ticket, patron, location, has_sharers } => {
                 let patron = TransactionId { node: from, number: patron };
 
-                transactions
-                    .with(nominee, |it| it.handle_handed_over(shard, ticket, patron, location))
+                transactions.with(nominee, |it| {
+                    it.handle_handed_over(shard, ticket, patron, (location, has_sharers))
+                })
             }
             Message::AwaitStamp { transaction, successor } => {
                 let successor = TransactionId { node: from, number: successor };

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use tidepool_base::{Incarnation, TransactionId, planted};
-use tidepool_cache::{Action, Answer, Handover, Location, Locks, Outcome, Ticket, Want};
-use tidepool_protocol::{EngineError, RowKey};
+use tidepool_cache::{Action, Answer, Awaits, Location, Locks, Outcome, State, Ticket, Want};
+use tidepool_protocol::{EngineError, Premise, RowKey};
 
 use crate::recovery::prepared::{PLEDGING_NUMBER, Pledging};
 use crate::services::Services;
@@ -48,12 +48,16 @@ impl Relock {
         grants.sort_by(|left, right| left.0.cmp(&right.0));
         shard.metrics.retaken_locks += grants.len() as u64;
         let gives = transaction.handover.is_under_way() && !planted!(predecessor_relocks_alone);
-        let handover = if gives { Handover::Gives } else { Handover::Takes };
+        // Its successor may have come back first.
+        let (state, needed) =
+            if gives { (State::InHand, State::Open) } else { (State::Open, State::InHand) };
         for (row, location, (mode, premise)) in grants {
+            let is_sole = matches!(premise, Premise::Allows { is_exclusive: true, .. });
             let want = Want {
                 is_bulk: true,
                 principal: transaction.role.principal(),
-                handover,
+                state: if is_sole { state } else { State::Open },
+                awaits: Awaits::All(needed),
                 ..Want::new(mode, premise)
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
@@ -85,10 +89,7 @@ impl Relock {
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped) => {}
             (None, _) if planted!(relock_outlives_transaction) => {}
-            (
-                Some(held),
-                Outcome::Granted(_) | Outcome::GrantedInDemand | Outcome::HandedOver(_),
-            ) => {
+            (Some(held), Outcome::Granted(_) | Outcome::Entered(_)) => {
                 held.location = location;
             }
             (Some(_), outcome) => {

@@ -14,7 +14,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted};
-use tidepool_cache::{Action, Handover, Location, Locks, Outcome, Ticket, Want};
+use tidepool_cache::State as Standing;
+use tidepool_cache::{Action, Awaits, Interest, Location, Locks, Outcome, Ticket, Want};
 use tidepool_protocol::{
     Awaited, Commit, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply, RowKey,
     TableLock, WaitPolicy,
@@ -151,8 +152,6 @@ pub struct Acquisition {
     queued_since: Option<Moment>,
     /// The newest timestamp that the shard had heard of when it first asked.
     began: Option<Timestamp>,
-    /// Who has handed over the last item, if it has been granted so.
-    predecessor: Option<TransactionId>,
     /// How the request ends, once the wave has.
     stop: Option<Result<Reply, EngineError>>,
 }
@@ -184,7 +183,6 @@ impl Acquisition {
             waiting_since: None,
             queued_since: None,
             began: None,
-            predecessor: None,
             stop: None,
         }
     }
@@ -380,12 +378,23 @@ impl Acquisition {
             // A refusal for width would cost it its turn, and what it has learnt by waiting.
             want.most_bytes.take_if(|_| self.queued_since.is_some());
             // A chain is a crowd too.
-            want.is_ahead = asker.is_ahead && !asker.chains.is_involved();
+            want.is_ahead = asker.proviso.is_ahead && !asker.chains.is_involved();
             if asker.role.is_batch() && !want.is_blind() {
                 want.writer = asker.role.writer();
             }
-            if is_last && matches!(self.purpose, Purpose::Lock | Purpose::Reserve) {
-                (want.handover, self.predecessor) = (Handover::Takes, None);
+            if let Premise::Allows { is_exclusive, .. } = want.premise {
+                let takes_part = is_claim && want.is_brief && Shortcut::EarlyEntry.is_on();
+                let may_succeed = match is_exclusive {
+                    true => is_last && !is_claim,
+                    // Only this one is held, so the others can be claimed on other terms.
+                    false => takes_part && waits && !asker.chains.is_involved(),
+                };
+                want.state = if takes_part { Standing::InHand } else { Standing::Open };
+                want.awaits =
+                    Awaits::All(if may_succeed { Standing::InHand } else { Standing::Stamped });
+            }
+            if is_last && asker.proviso.is_conditional && want.lacks_snapshot() {
+                want.interest = Interest::Conditional;
             }
             if let Premise::Successor { may_follow, after, .. } = &mut want.premise {
                 // All who came after it in a chain would go at a demoted node's pace.
@@ -485,7 +494,16 @@ impl Transaction {
     pub fn may_be_sent_back(&self, shard: &Services) -> bool {
         let interval = shard.config.round_interval;
         let limit = interval * 2 * shard.patience.for_stall(interval);
-        self.is_ahead && self.asked_at.is_some_and(|since| shard.now - since < limit)
+        self.proviso.is_ahead && self.asked_at.is_some_and(|since| shard.now - since < limit)
+    }
+
+    pub fn date_awaited_row(&mut self, ticket: Ticket, changed: Timestamp) {
+        if let Work::Acquiring(acquisition) = &mut self.work
+            && acquisition.is_waiting_with(ticket)
+            && let Some(index) = index_of(acquisition.first, ticket)
+        {
+            acquisition.note_incumbent(index, changed);
+        }
     }
 
     pub fn start_lock(
@@ -496,7 +514,12 @@ impl Transaction {
         policy: WaitPolicy,
     ) {
         let outwaits_ended = policy == WaitPolicy::Probe;
+        let (interest, incumbent_at) = match policy {
+            WaitPolicy::UnlessWrittenAfter(snapshot) => (Interest::WhileUnchanged, Some(snapshot)),
+            _ => (Interest::Lasting, None),
+        };
         let (premise, policy) = match policy {
+            WaitPolicy::UnlessWrittenAfter(_) => (Premise::Fetch, WaitPolicy::Wait),
             WaitPolicy::UnlessTaken => (Premise::FetchUnlessTaken, WaitPolicy::Wait),
             WaitPolicy::Peek | WaitPolicy::Probe => (Premise::Peek, WaitPolicy::Skip),
 
@@ -508,6 +531,7 @@ impl Transaction {
             let mut item = Item::new(row, mode, premise.clone(), false);
 
             (item.want.writer, item.want.outwaits_ended) = (writer, outwaits_ended);
+            (item.want.interest, item.want.incumbent_at) = (interest, incumbent_at);
             item
         });
         self.acquire(shard, Purpose::Lock, items.collect(), policy);
@@ -633,13 +657,8 @@ impl Transaction {
         self.early_draw
             .raise_floor(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
         let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
-        self.cost.contended_locks += u64::from(matches!(
-            outcome,
-            Outcome::Chained { .. } | Outcome::GrantedInDemand | Outcome::HandedOver(_)
-        ));
-        if let Outcome::HandedOver(predecessor) = outcome {
-            acquisition.predecessor = Some(predecessor);
-        }
+        self.cost.contended_locks +=
+            u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::Entered(_)));
         let item = &mut acquisition.items[index];
         if matches!(item.state, State::Asked { waits: true })
             && !matches!(outcome, Outcome::TooLate(_))
@@ -676,9 +695,9 @@ impl Transaction {
                 shard.metrics.followed_rows += u64::from(predecessor.is_some());
                 State::Granted { grant: ticket, location, fetched: Some(found) }
             }
-            Outcome::GrantedInDemand | Outcome::HandedOver(_) => {
+            Outcome::Entered(unstamped) => {
                 shard.hurry();
-                self.handover.note_demand(row.clone(), location);
+                self.handover.enter(shard, self.id.number, (row.clone(), location), unstamped);
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
@@ -717,8 +736,15 @@ impl Transaction {
 
     fn next_wave(&mut self, shard: &mut Services, mut acquisition: Acquisition) {
         acquisition.review_waivers(shard);
+        // A commit that has a predecessor will wait for that one with all its claims.
+        let succeeds = acquisition.is_for_commit() && self.handover.predecessor().is_some();
+        if succeeds {
+            mark!(sharer_has_a_predecessor);
+            self.early_stamp.give_up();
+            acquisition.items.iter_mut().for_each(|item| item.want.is_brief = false);
+        }
         // A gap is never waited for, and only a brief lock may be one.
-        let is_ordinary = acquisition.withdrawals.is_none();
+        let is_ordinary = acquisition.withdrawals.is_none() || succeeds;
         acquisition.break_up_gaps(|item| is_ordinary || matches!(item.state, State::Busy));
         let Acquisition { items, done, .. } = &mut acquisition;
         *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
@@ -796,7 +822,7 @@ impl Transaction {
                 if acquisition.withdrawals.is_some() {
                     acquisition.ask(shard, self, busy, true);
                 } else {
-                    acquisition.items.iter_mut().for_each(|item| make_ordinary(&mut item.want));
+                    acquisition.items.iter_mut().for_each(|item| item.want.is_brief = false);
                 }
             }
         }
@@ -900,10 +926,7 @@ impl Transaction {
             acquisition.give_back_grants(shard, self.id);
             acquisition.items = kept;
         }
-        let Acquisition { purpose, items, predecessor, .. } = acquisition;
-        if let Some(predecessor) = predecessor {
-            self.handover.succeed(shard, self.id.number, predecessor);
-        }
+        let Acquisition { purpose, items, .. } = acquisition;
         if let Purpose::Commit(commit) = purpose {
             return self.handle_claimed(shard, commit, items);
         }
@@ -928,12 +951,5 @@ impl Transaction {
             Purpose::Reserve => self.reply(shard, Ok(Reply::Reserved)),
             _ => self.reply(shard, Ok(Reply::Locked(rows))),
         }
-    }
-}
-
-fn make_ordinary(want: &mut Want) {
-    want.is_brief = false;
-    if let Premise::Allows { is_exclusive, .. } = &mut want.premise {
-        *is_exclusive = true;
     }
 }

@@ -295,6 +295,7 @@ impl Transaction {
         assert!(rest.iter().all(|it| it.row.tree == TreeId::EVENTS), "events come last");
         let shares_log = !self.early_stamp.is_asked_for()
             && reads.is_none()
+            && self.handover.predecessor().is_none()
             && self.may_share_log(shard, &writes);
         let committing = Committing {
             stage: Stage::Following,

@@ -379,6 +379,9 @@ impl Transaction {
             Work::Committing(committing) if committing.stage >= Stage::Forwarded => {}
             _ if chains.is_doomed() => self.cascade(shard),
             _ if chains.is_following() => {}
+            Work::Committing(_)
+                if self.handover.predecessor().is_some()
+                    && !planted!(sharer_passes_predecessor) => {}
             Work::Committing(committing) if committing.stage == Stage::Following => {
                 self.commit_alone(shard);
             }

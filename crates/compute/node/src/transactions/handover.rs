@@ -22,14 +22,21 @@
 //!
 //! Only the last lock of a request is handed over, since a later one might be granted before the
 //! predecessor has written its row.
+//!
+//! Commits that *share* the row take part in both ways (`compute/cache/src/line.rs`). Such a commit may be a successor: it makes
+//! its other claims meanwhile, and waits before its timestamp. And an open transaction may enter behind them. It asks the owner
+//! whether they are stamped before any request but its commit.
 
 use smallvec::SmallVec;
 use tidepool_base::{Change, Incarnation, Shortcut, TransactionId, mark, planted};
-use tidepool_cache::{Action, Location, Nomination, Outcome, Ticket};
-use tidepool_protocol::{Commit, Premise, RowKey, Write};
+use tidepool_cache::{
+    Action, Awaits, Location, Nomination, Outcome, State, Ticket, Unstamped, Want,
+};
+use tidepool_protocol::{Commit, LockMode, Premise, RowKey, Write};
 
 use crate::services::Services;
 use crate::transactions::acquire::Item;
+use crate::transactions::commit::Stage;
 use crate::transactions::held::HeldRows;
 use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
@@ -41,6 +48,10 @@ pub struct Handover {
     in_demand: Vec<(RowKey, Location)>,
     /// Whose row it has been handed, until that one is stamped.
     predecessor: Option<TransactionId>,
+    /// The row on which it has entered behind sharers, until it knows that they are stamped.
+    behind_sharers: Option<(RowKey, Location)>,
+    /// With which it has asked about those.
+    inquiry: Option<Ticket>,
     /// From when it hands over its own rows until it is stamped: those who have asked to hear of that.
     successors: Option<SmallVec<[TransactionId; 1]>>,
     /// The newest for each row, with the row's owner.
@@ -64,16 +75,45 @@ impl Handover {
         self.predecessor
     }
 
-    pub fn forget_predecessor(&mut self, stamped: TransactionId) {
-        self.predecessor.take_if(|it| *it == stamped);
+    /// Says whether it was waiting for this one.
+    pub fn forget_predecessor(&mut self, stamped: TransactionId) -> bool {
+        self.predecessor.take_if(|it| *it == stamped).is_some()
+    }
+
+    /// Whether a request must wait for those who have entered a row before it. If need be it asks.
+    pub fn holds_back(
+        &mut self,
+        shard: &mut Services,
+        tickets: &mut Tickets,
+        is_commit: bool,
+    ) -> bool {
+        if self.predecessor.is_some() {
+            return true;
+        }
+        let Some((row, location)) = self.behind_sharers.as_ref().filter(|_| !is_commit) else {
+            return false;
+        };
+        if self.inquiry.is_none() {
+            mark!(holder_awaits_sharers);
+            let ticket = *self.inquiry.insert(tickets.take(1));
+            let peek = Want::new(LockMode::NoKeyUpdate, Premise::Peek);
+            let want = Want { awaits: Awaits::Sharers, ..peek };
+            let ask = Action::Lock { key: row.key.clone(), want, wait: true };
+            shard.cache.submit(tickets.owner, ticket, row.tree, Some(*location), ask);
+        }
+        true
+    }
+
+    pub fn inquires_with(&self, ticket: Ticket) -> bool {
+        self.inquiry == Some(ticket)
+    }
+
+    pub fn forget_sharers(&mut self) {
+        (self.behind_sharers, self.inquiry) = (None, None);
     }
 
     pub fn is_in_demand(&self) -> bool {
         !self.in_demand.is_empty()
-    }
-
-    pub fn note_demand(&mut self, row: RowKey, location: Location) {
-        self.in_demand.push((row, location));
     }
 
     pub fn note_grant(&mut self, premise: &Premise) {
@@ -124,7 +164,7 @@ impl Handover {
                     .filter(|(owner, it)| self.answer_nominee(shard, id.number, *owner, it))
                     .map(|(_, it)| it.nominee);
             }
-            let committing = Action::Committing { key: row.key, answered };
+            let committing = Action::Advance { key: row.key, state: State::InHand, answered };
             shard.cache.submit(id, Ticket::NONE, row.tree, Some(location), committing);
         }
     }
@@ -151,8 +191,13 @@ impl Handover {
         owner: Incarnation,
         nomination: &Nomination,
     ) -> bool {
-        let &Nomination { patron: (_, grant), nominee: (nominee, ticket), page, ref key } =
-            nomination;
+        let &Nomination {
+            patron: (_, grant),
+            nominee: (nominee, ticket),
+            page,
+            ref key,
+            has_sharers,
+        } = nomination;
         let Handover { successors: Some(successors), unanswered, locked_again_after, .. } = self
         else {
             return false;
@@ -164,7 +209,7 @@ impl Handover {
         let location = Location { page: page.number, node: owner };
         shard.send(
             nominee.node,
-            Message::HandedOver { nominee: nominee.number, ticket, patron, location },
+            Message::HandedOver { nominee: nominee.number, ticket, patron, location, has_sharers },
         );
         true
     }
@@ -172,7 +217,8 @@ impl Handover {
     /// For a commit that has its timestamp, and is on its way to the log.
     pub fn finish(&mut self, shard: &mut Services, id: TransactionId, passes_on: bool) {
         for (RowKey { tree, key }, location) in self.in_demand.drain(..).filter(|_| passes_on) {
-            shard.cache.submit(id, Ticket::NONE, tree, Some(location), Action::Stamped { key });
+            let stamped = Action::Advance { key, state: State::Stamped, answered: None };
+            shard.cache.submit(id, Ticket::NONE, tree, Some(location), stamped);
         }
         self.release_successors(shard, id.number);
     }
@@ -184,12 +230,22 @@ impl Handover {
         }
     }
 
-    /// For a grant from a holder that had no timestamp yet.
-    pub fn succeed(&mut self, shard: &mut Services, number: u64, predecessor: TransactionId) {
-        shard.metrics.handovers += 1;
-        if !planted!(successor_does_not_wait) {
-            self.predecessor = Some(predecessor);
-            if self.patron != Some(predecessor) {
+    /// For a reservation on a row that is in demand.
+    pub fn enter(
+        &mut self,
+        shard: &mut Services,
+        number: u64,
+        place: (RowKey, Location),
+        Unstamped { predecessor, has_sharers }: Unstamped,
+    ) {
+        if has_sharers {
+            (self.behind_sharers, self.inquiry) = (Some(place.clone()), None);
+        }
+        self.in_demand.push(place);
+        shard.metrics.handovers += u64::from(predecessor.is_some());
+        if predecessor.is_some() && !planted!(successor_does_not_wait) {
+            self.predecessor = predecessor;
+            if self.patron != predecessor {
                 self.ask_predecessor(shard, number);
             }
         }
@@ -207,6 +263,8 @@ impl Handover {
 
     pub fn enter_era(&mut self, shard: &mut Services, number: u64) {
         mark!(handover_meets_eviction, self.predecessor.is_some());
+        // They have been logged, or must claim the row again.
+        self.forget_sharers();
         self.in_demand.clear();
         self.nominations.clear();
         self.unanswered.clear();
@@ -230,18 +288,36 @@ fn is_unhindered(commit: &Commit) -> bool {
 }
 
 impl Transaction {
+    /// Goes on with whatever has waited for those who entered a row before it.
+    pub fn take_turn(&mut self, shard: &mut Services) {
+        match std::mem::take(&mut self.work) {
+            Work::Parked(request) => self.start(shard, request),
+            other => {
+                self.work = other;
+                if self.awaits_turn_to_commit() {
+                    self.continue_following(shard);
+                }
+            }
+        }
+    }
+
+    pub fn awaits_turn_to_commit(&self) -> bool {
+        matches!(&self.work, Work::Committing(it) if it.stage == Stage::Following)
+    }
+
     /// The owner may have answered too, or may yet.
     pub fn handle_handed_over(
         &mut self,
         shard: &mut Services,
         ticket: Ticket,
         patron: TransactionId,
-        location: Location,
+        (location, has_sharers): (Location, bool),
     ) {
         if matches!(self.work, Work::Acquiring(_)) {
             mark!(patron_answers_nominee);
             self.handover.patron = Some(patron);
-            self.handle_lock_answer(shard, ticket, location, Outcome::HandedOver(patron), None);
+            let entered = Outcome::Entered(Unstamped { predecessor: Some(patron), has_sharers });
+            self.handle_lock_answer(shard, ticket, location, entered, None);
             self.handover.patron = None;
         }
     }

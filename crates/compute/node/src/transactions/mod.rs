@@ -36,7 +36,9 @@ pub(crate) mod waiving;
 
 use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket};
-use tidepool_protocol::{Cost, EngineError, Reply, Request, RowKey, TableLock, WaitPolicy};
+use tidepool_protocol::{
+    Cost, EngineError, Proviso, Reply, Request, RowKey, TableLock, WaitPolicy,
+};
 
 use crate::services::Services;
 use crate::transactions::acquire::Acquisition;
@@ -119,8 +121,8 @@ pub struct Transaction {
     has_committed_unvouched: bool,
     /// Whether it is in the queue of those that are parked.
     is_queued: bool,
-    /// Of its latest request: see [`Request::AcquireAhead`].
-    is_ahead: bool,
+    /// Of its latest request.
+    proviso: Proviso,
     pub cost: Cost,
 
     // Its parts. None of them sees the transaction or its work.
@@ -155,7 +157,7 @@ impl Transaction {
             is_ended: false,
             has_committed_unvouched: false,
             is_queued: false,
-            is_ahead: false,
+            proviso: Proviso::default(),
             cost: Cost::default(),
             tickets: Tickets::new(id),
             role: Role::default(),
@@ -213,9 +215,13 @@ impl Transaction {
             needs_log && shard.now >= shard.standing.lease_until && !planted!(commit_without_lease);
         let must_wait = lacks_lease
             || needs_log && shard.is_log_hesitant()
-            || self.handover.predecessor().is_some()
             || self.outruns_stores(shard, &request);
-        if !shard.standing.is_open() || must_wait || lacks_log_room(shard, &request) {
+        let is_commit = matches!(request, Request::Commit(_));
+        if !shard.standing.is_open()
+            || must_wait
+            || self.handover.holds_back(shard, &mut self.tickets, is_commit)
+            || lacks_log_room(shard, &request)
+        {
             self.work = Work::Parked(request);
             return;
         }
@@ -352,7 +358,7 @@ impl Transaction {
             }
             Request::Withdraw { rows, steps } => self.start_withdrawal(shard, rows, steps),
             Request::Commit(commit) => self.start_commit(shard, commit),
-            Request::AcquireAhead(_) => unreachable!("it has become an `Acquire`"),
+            Request::AcquireWith(..) => unreachable!("it has become an `Acquire`"),
             Request::Spill { .. } => unreachable!("it has become a commit"),
             Request::LetGo => unreachable!("it is never put off"),
         }
@@ -364,6 +370,11 @@ impl Transaction {
             return self.handle_parted(shard);
         } else if self.parting.owns_up_with(ticket) {
             return self.handle_owned_up(shard);
+        } else if self.handover.inquires_with(ticket) {
+            self.handover.forget_sharers();
+            return self.take_turn(shard);
+        } else if let Outcome::Dated(changed) = outcome {
+            return self.date_awaited_row(ticket, changed);
         } else if matches!(outcome, Outcome::Stalled) {
             return self.handle_victim(shard, ticket, true);
         } else if self.watch.note_answer(shard.now, ticket) {
@@ -530,6 +541,7 @@ impl Transaction {
             Work::Acquiring(acquisition) => acquisition.is_waiting_with(ticket),
             Work::Entering { ticket: waiting, .. } => *waiting == ticket,
             Work::Closing(closing) => closing.ticket == ticket,
+            Work::Parked(_) => self.handover.inquires_with(ticket),
             _ => false,
         };
         if is_still_waiting && gives_way {

@@ -7,7 +7,9 @@ use rustc_hash::FxHashMap;
 use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Sight, Ticket, Wait};
-use tidepool_protocol::{Dispensed, EngineError, Reply, Request, RowKey, SchemaVersion, TableLock};
+use tidepool_protocol::{
+    Dispensed, EngineError, Proviso, Reply, Request, RowKey, SchemaVersion, TableLock,
+};
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_LEASE};
@@ -140,12 +142,13 @@ impl Transactions {
             lender.role.add_lent_operations(1);
             lender.extent()
         });
-        let is_ahead = match &request {
-            Request::Commit(commit) => commit.is_ahead,
-            other => matches!(other, Request::AcquireAhead(_)),
+        let proviso = match &request {
+            Request::Commit(commit) => Proviso { is_ahead: commit.is_ahead, ..Proviso::default() },
+            Request::AcquireWith(_, proviso) => *proviso,
+            _ => Proviso::default(),
         };
         let request = match request {
-            Request::AcquireAhead(needs) => Request::Acquire(needs),
+            Request::AcquireWith(needs, _) => Request::Acquire(needs),
             Request::Spill { writer, writes } => self.prepare_batch(number, writer, writes),
             Request::Rank(_) if is_nearly_alone => Request::Rank(None),
             other => other,
@@ -153,7 +156,7 @@ impl Transactions {
         self.with(number, |transaction| {
             transaction.role.add_lent_operations(inherited);
             assert!(transaction.asked_at.is_none() && transaction.reply.is_none());
-            (transaction.asked_at, transaction.is_ahead) = (Some(now), is_ahead);
+            (transaction.asked_at, transaction.proviso) = (Some(now), proviso);
             match transaction.failure {
                 Some(failure) => transaction.reply(shard, Err(failure)),
                 None if is_forsaken => transaction.reply(shard, Err(EngineError::Recovery)),
@@ -305,11 +308,11 @@ impl Transactions {
         number: u64,
         predecessor: TransactionId,
     ) {
-        let Some(successor) = self.get_mut(number) else { return };
-        successor.handover.forget_predecessor(predecessor);
-        if matches!(successor.work, Work::Parked(_)) {
-            self.unpark(shard);
-        }
+        self.with(number, |successor| {
+            if successor.handover.forget_predecessor(predecessor) {
+                successor.take_turn(shard);
+            }
+        });
     }
 
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
@@ -448,7 +451,10 @@ impl Transactions {
         );
         self.with_each(
             |it| it.handover.predecessor().is_some(),
-            |it| it.handover.ask_predecessor(shard, it.id.number),
+            |it| {
+                it.handover.ask_predecessor(shard, it.id.number);
+                it.take_turn(shard);
+            },
         );
         let era = shard.standing.view.era;
         let joined = if planted!(joiner_ignores_gates) { &[] } else { joined };
@@ -559,7 +565,9 @@ impl Transactions {
 
     /// The successors that wait for a predecessor. In a cycle, that one waits for a lock, and is the better victim.
     pub fn successions(&self) -> impl Iterator<Item = Wait> {
-        self.iter().filter(|it| matches!(it.work, Work::Parked(_))).filter_map(|it| {
+        let waits =
+            |it: &&Transaction| matches!(it.work, Work::Parked(_)) || it.awaits_turn_to_commit();
+        self.iter().filter(waits).filter_map(|it| {
             let blocker = it.handover.predecessor()?;
             Some(Wait { waiter: it.id, ticket: Ticket::NONE, blocker, age: u32::MAX, behind: None })
         })

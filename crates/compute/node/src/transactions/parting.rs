@@ -16,7 +16,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tidepool_base::{Moment, TransactionId};
+use tidepool_base::{Moment, TransactionId, planted};
 use tidepool_cache::{Action, Location, Locks, Ticket};
 use tidepool_protocol::{EngineError, Reply, RowKey};
 
@@ -80,7 +80,11 @@ impl Transaction {
     /// For one that ends without a commit. Says whether it must keep its locks for now.
     pub fn own_up(&mut self, shard: &mut Services) -> bool {
         // A recovery takes locks again as ordinary ones.
-        if self.queue.take().is_some() && shard.standing.is_open() && !self.parting.is_owning_up() {
+        if self.queue.take().is_some()
+            && !planted!(failed_taker_lets_go_at_once)
+            && shard.standing.is_open()
+            && !self.parting.is_owning_up()
+        {
             let taken = Vec::from_iter(self.held.iter().filter(|(_, held)| held.is_taken));
             let first = self.tickets.take(taken.len());
             for (index, (row, held)) in taken.iter().enumerate() {

@@ -103,6 +103,7 @@ pub enum Message {
         ticket: Ticket,
         patron: u64,
         location: Location,
+        has_sharers: bool,
     },
     /// The three hops of `transactions/drawn_keys.rs`.
     DrawKey(KeyCall),

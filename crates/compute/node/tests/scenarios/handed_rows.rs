@@ -1,6 +1,6 @@
 //! A hot row goes to its next increment when the holder's commit begins.
 
-use tidepool_base::{Change, Edit, Increment, TransactionId};
+use tidepool_base::{Change, Edit, Increment, Shortcut, Shortcuts, TransactionId};
 use tidepool_protocol::{
     Commit, EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write,
 };
@@ -292,4 +292,70 @@ fn a_row_goes_on_before_the_sync_also_if_its_nominee_rolls_back() {
     cluster.stalled_logs.clear();
     assert_eq!(cluster.answer(holder), Ok(Reply::Committed));
     assert_eq!(cluster.scan(4), [2, 0]);
+}
+
+fn shared_increment() -> Write {
+    Write { claim: Premise::escrow(one_more()), ..added() }
+}
+
+/// The holder of `start` commits, and has a sharer and then an open transaction behind it. None can get a timestamp.
+fn start_behind_a_sharer() -> (Cluster, [TransactionId; 3]) {
+    let (mut cluster, [holder, sharer]) = start(commit([shared_increment(), put(8, 8)]));
+    let next = cluster.begin(4);
+    cluster.submit(next, reserve());
+    assert!(is_kept_waiting(&mut cluster, next));
+    cluster.slow_link = Some((sharer.node.0, COORDINATOR));
+    cluster.submit(holder, commit([added(), put(7, 7)]));
+    assert_eq!(cluster.answer(next), Ok(Reply::Reserved));
+    (cluster, [holder, sharer, next])
+}
+
+#[test]
+fn a_holder_behind_a_sharer_reads_only_once_that_is_stamped() {
+    let _on = Shortcuts::DEFAULT.with(Shortcut::EarlyEntry, true).set_for_thread();
+    for dead in [None, Some(OWNER), Some(2), Some(3)] {
+        let (mut cluster, [_, sharer, next]) = start_behind_a_sharer();
+        cluster.submit(next, lock(1, LockMode::Share, WaitPolicy::Wait));
+        assert!(is_kept_waiting(&mut cluster, next));
+        cluster.slow_link = None;
+        dead.into_iter().for_each(|dead| cluster.replace(&[dead], []));
+        assert!(matches!(cluster.answer(next), Ok(Reply::Locked(_))));
+        let before = cluster.scan(1);
+        cluster.rest();
+        assert_eq!(cluster.scan(1), before, "a sharer has committed under the holder");
+        assert!(dead.is_some() || before == [2, 0, 7, 8]);
+        assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
+        if dead != Some(sharer.node.0) {
+            assert_eq!(cluster.answer(sharer), Ok(Reply::Committed));
+            assert_eq!(cluster.scan(1), [3, 0, 7, 8]);
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_has_learnt_nothing_commits_past_a_sharer() {
+    let _on = Shortcuts::DEFAULT.with(Shortcut::EarlyEntry, true).set_for_thread();
+    let (mut cluster, [_, sharer, next]) = start_behind_a_sharer();
+    assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
+    assert!(is_kept_waiting(&mut cluster, sharer));
+    cluster.slow_link = None;
+    assert_eq!(cluster.answer(sharer), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(1), [3, 0, 7, 8]);
+}
+
+#[test]
+fn a_sharer_commits_only_after_the_holder_that_let_it_in() {
+    let _on = Shortcuts::DEFAULT.with(Shortcut::EarlyEntry, true).set_for_thread();
+    let (mut cluster, [holder, sharer]) = start(commit([shared_increment(), put(8, 8)]));
+    cluster.slow_link = Some((holder.node.0, COORDINATOR));
+    cluster.submit(holder, commit([added()]));
+    assert!(is_kept_waiting(&mut cluster, sharer));
+    assert_eq!(cluster.count(|metrics| metrics.handovers), 1);
+    // It keeps no reader waiting meanwhile.
+    let reader = cluster.begin(4);
+    let snapshot = cluster.snapshot(reader);
+    assert_eq!(cluster.read(reader, 8, snapshot), Ok(None));
+    cluster.slow_link = None;
+    assert_eq!(cluster.answer(sharer), Ok(Reply::Committed));
+    assert_eq!(cluster.scan(1), [2, 0, 8]);
 }

@@ -1,5 +1,6 @@
 //! SKIP LOCKED finds the head of a queue at once, and never passes over a row.
 
+use tidepool_base::switches::Planted;
 use tidepool_base::{Change, KeyRange, TransactionId, TreeId};
 use tidepool_cache::Placement;
 use tidepool_protocol::{LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write};
@@ -131,11 +132,16 @@ fn whoever_gets_a_row_of_a_taker_that_has_not_committed_finds_its_job_free() {
         Request::LockFirst { tree: TREE, range, mode, count: 1, pick: tidepool_protocol::Pick::Any }
     };
     let refused = commit([Write { claim: Premise::Absent, ..put(1, 9) }]);
-    for last_request in [None, Some(Request::LetGo), Some(refused)] {
+    let passes_job = |last_request: &Option<Request>| {
+        let last_request = last_request.clone();
         let mut cluster = Cluster::start(2, |it| it.cache.placement = Placement::Operations);
+        cluster.spreads_homes = true;
+        cluster.replace(&[], []);
         cluster.commit(2, [put(0, 0), put(1, 1)]);
         cluster.rest();
         let owner = cluster.owner_of_first_leaf();
+        // The taker must not need the slow link for its route.
+        assert_eq!(cluster.scan(owner), [0, 1]);
         let worker = cluster.begin(3 - owner);
         let lock_on = |tree| Request::Lock {
             rows: vec![RowKey { tree: TreeId(tree), ..key(0) }],
@@ -170,9 +176,13 @@ fn whoever_gets_a_row_of_a_taker_that_has_not_committed_finds_its_job_free() {
         (0..20).for_each(|_| cluster.step());
         cluster.slow_link = None;
         let Ok(Reply::Scanned { rows, .. }) = cluster.answer(taker) else { panic!("no job") };
-        assert!(!is_over || value_of(rows.iter().next().unwrap().1) == 0);
         heirs.into_iter().for_each(|heir| drop(cluster.answer(heir).unwrap()));
-    }
+        is_over && value_of(rows.iter().next().unwrap().1) != 0
+    };
+    let endings = [None, Some(Request::LetGo), Some(refused)];
+    assert!(!endings.iter().any(passes_job));
+    let _bug = Planted::new("failed_taker_lets_go_at_once");
+    assert_eq!(endings.each_ref().map(passes_job), [true; 3]);
 }
 
 #[test]

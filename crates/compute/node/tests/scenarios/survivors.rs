@@ -97,6 +97,21 @@ fn a_table_lock_stays_closed_and_its_waiter_waits_on() {
     assert!(matches!(cluster.answer(waiter), Ok(Reply::Entered(_))));
 }
 
+#[test]
+fn a_waiter_that_asks_again_keeps_a_row_that_came_just_before_its_wait() {
+    let (mut cluster, [owner, own, other]) = start();
+    cluster.rest();
+    cluster.commit(own, [put(0, 11), Write { row: key(0).marked(RowKey::DELETED), ..delete(0) }]);
+    let (holder, waiter) = (cluster.begin(own), cluster.begin(other));
+    take(&mut cluster, holder, 0, LockMode::Update);
+    let need = (key(0), LockMode::NoKeyUpdate, Premise::Incumbent);
+    cluster.submit(waiter, Request::Acquire(vec![need]));
+    (0..5).for_each(|_| cluster.step());
+    cluster.replace(&[owner], []);
+    cluster.end(holder);
+    assert!(matches!(cluster.answer(waiter), Ok(Reply::Locked(_))));
+}
+
 /// Whatever the owner had told it is lost with the era.
 #[test]
 fn a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for() {

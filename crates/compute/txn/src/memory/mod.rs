@@ -180,9 +180,9 @@ impl Engine for MemoryEngine {
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {
-        // It has no time, so no wait is long.
+        // It has neither time nor queues, so no wait ends early.
         let request = match request {
-            Request::AcquireAhead(needs) => Request::Acquire(needs),
+            Request::AcquireWith(needs, _) => Request::Acquire(needs),
             other => other,
         };
         let database = &mut *self.0.borrow_mut();
@@ -457,7 +457,7 @@ impl Database {
             // There is no one to tell: its locks are gone as soon as it has ended.
             Request::LetGo => Reply::Released,
             Request::Acquire(needs) => self.acquire(id, needs, true)?,
-            Request::AcquireAhead(_) => unreachable!("it has become an `Acquire`"),
+            Request::AcquireWith(..) => unreachable!("it has become an `Acquire`"),
             Request::TryAcquire(needs) => self.acquire(id, needs, false).map_err(or_fail)?,
             Request::TableLock { table_lock, mode, wait } => {
                 let entered = self.enter(id, *table_lock, *mode);

@@ -4,6 +4,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use super::{Result, Shared, Source, Transaction, draws};
+use tidepool_protocol::Proviso;
+
 use crate::{EngineError, Reply, Request, TableLockMode};
 
 /// Whether it may be made while premises about rows are unverified. Any other request waits for their locks.
@@ -111,7 +113,10 @@ impl Transaction {
             interrupt.check()?;
         }
         self.state().attempt.draws.note_request(&request);
-        let is_ahead = matches!(&request, Request::Acquire(needs) if self.is_ahead_of(needs));
+        let proviso = match &request {
+            Request::Acquire(needs) => self.proviso_for(needs),
+            _ => Proviso::default(),
+        };
         self.state().attempt.waits.note_request(&request);
         if let Some(foreseeing) = &mut self.state().foreseeing {
             foreseeing.note_request(&request);
@@ -134,7 +139,9 @@ impl Transaction {
             self.before_possible_wait(&request);
         }
         let request = match request {
-            Request::Acquire(needs) if is_ahead => Request::AcquireAhead(needs),
+            Request::Acquire(needs) if proviso != Proviso::default() => {
+                Request::AcquireWith(needs, proviso)
+            }
             other => other,
         };
         engine.submit(*id, request);

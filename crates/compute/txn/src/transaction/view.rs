@@ -531,7 +531,7 @@ impl View {
         }
         let has_awaited = self.transaction.has_awaited_in(row.tree);
         let doubt = if has_awaited { Box::pin(self.take_doubt_of(row)).await? } else { None };
-        let Some(position) = self.transaction.acquire(row, mode, wait).await? else {
+        let Some(position) = self.acquire_unless_outdated(row, mode, wait).await? else {
             self.transaction.state().awaited.add(doubt);
             return Ok(None);
         };

@@ -17,13 +17,15 @@
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
 use tidepool_base::{Shortcut, mark, planted};
+use tidepool_protocol::Proviso;
 
 use super::attempt::Attempt;
 use super::buffer::Step;
 use super::ranking::Ranking;
-use super::{Isolation, Result, Source, State, Transaction};
+use super::{Isolation, Locked, Result, Source, State, Transaction, View};
 use crate::{
-    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, SchemaVersion, WaitPolicy,
+    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, SchemaVersion,
+    WaitPolicy,
 };
 
 #[derive(Default)]
@@ -43,6 +45,7 @@ pub(super) struct Waits {
     queued_locks: u64,
     /// Of the request that is under way.
     joins_crowd: bool,
+    is_conditional: bool,
     schema_version: SchemaVersion,
 }
 
@@ -54,7 +57,10 @@ impl Waits {
     /// A request that is not listed here may tell it something that no lock of its own keeps true.
     #[inline]
     pub fn note_request(&mut self, request: &Request) {
-        self.has_asked |= !matches!(request, Request::TableLock { .. } | Request::DrawEarly(_));
+        self.has_asked |= !matches!(
+            request,
+            Request::TableLock { .. } | Request::DrawEarly(_) | Request::Rank(_)
+        );
         self.is_unrepeatable |= match request {
             Request::Sequence(..) => {
                 self.is_dated = true;
@@ -221,13 +227,14 @@ impl Transaction {
         }
     }
 
-    pub(super) fn is_ahead_of(&self, needs: &[KeyLock]) -> bool {
-        let is_ahead = {
+    pub(super) fn proviso_for(&self, needs: &[KeyLock]) -> Proviso {
+        let (is_ahead, is_conditional) = {
             let attempt = &self.state().attempt;
-            attempt.is_far_ahead()
-                || needs.len() > 1 && attempt.premises.has_rows() && attempt.may_be_sent_back()
+            let is_among_others = needs.len() > 1 && attempt.premises.has_rows();
+            let is_ahead = attempt.is_far_ahead() || is_among_others && attempt.may_be_sent_back();
+            (is_ahead, attempt.waits.is_conditional && !attempt.premises.has_rows())
         };
-        is_ahead && !self.joins_crowd(needs)
+        Proviso { is_ahead: is_ahead && !self.joins_crowd(needs), is_conditional }
     }
 
     /// Its guesses were not at fault, so the second run may make some too.
@@ -259,5 +266,45 @@ impl Transaction {
             attempt.waits.is_unrepeatable |=
                 attempt.waits.schema_version != self.0.engine.schema_version();
         }
+    }
+}
+
+impl View {
+    /// [`Self::lock_incumbent`], for a statement that has conditions on the row. So that a crowd of those who have lost
+    /// a race do not each have the row in turn, it may give up when the row changes.
+    pub async fn lock_while_matching(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+    ) -> Result<Option<Locked>> {
+        self.transaction().state().attempt.waits.is_conditional = Shortcut::EarlyRefusals.is_on();
+        let locked = self.lock_incumbent(row, mode, None).await;
+        self.transaction().state().attempt.waits.is_conditional = false;
+        locked
+    }
+
+    /// Above READ COMMITTED it fails as soon as another has written the row, whoever has it by then.
+    pub(super) async fn acquire_unless_outdated(
+        &self,
+        row: &RowKey,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<usize>> {
+        let transaction = self.transaction();
+        if self.is_repeatable()
+            && wait == WaitPolicy::Wait
+            && mode > LockMode::KeyShare
+            && !transaction.has_spilled()
+            && transaction.state().is_untouched(row)
+            && Shortcut::EarlyRefusals.is_on()
+        {
+            let policy = WaitPolicy::UnlessWrittenAfter(self.snapshot().await?);
+            if let Some(position) = transaction.acquire(row, mode, policy).await? {
+                return Ok(Some(position));
+            } else if Box::pin(self.get(row)).await?.is_some() {
+                return Err(EngineError::ConcurrentUpdate);
+            }
+        }
+        transaction.acquire(row, mode, wait).await
     }
 }

@@ -173,7 +173,7 @@ async fn wait_if_matching(
         Some(seen) if candidate.matches(at, &seen).await? => seen,
         _ => return Ok(Finding::Nothing),
     };
-    Ok(match candidate.view().lock_incumbent(at, mode, None).await? {
+    Ok(match candidate.view().lock_while_matching(at, mode).await? {
         Some(Locked { row: Some(row), .. })
             if row == seen || candidate.matches(at, &row).await? =>
         {

@@ -63,6 +63,7 @@ pub fn check(history: &History, shape: &Shape) -> Verdict {
             outcomes::check_evicted_commit_nothing(history),
             real_time::check(history, &oracle),
             real_time::check_followers(history, &oracle),
+            real_time::check_turns(&oracle),
             claims::check_refusals(history, &oracle),
             exclusion::check_locks(history),
             exclusion::check_table_locks(history),

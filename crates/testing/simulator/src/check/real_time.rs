@@ -1,7 +1,7 @@
 //! Timestamps agree with real time: what begins after a commit was known comes after it, and a
 //! commit that begins after a snapshot was taken stays out of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidepool_base::{Timestamp, TransactionId};
 use tidepool_txn::{Premise, Reply, Request, RowKey};
@@ -106,6 +106,39 @@ pub fn check_followers(history: &History, oracle: &Oracle) -> Verdict {
                 "follower",
                 since,
                 "{} followed {leader} on {row:?}, and had {early:?}, below {least}",
+                attempt.id
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Whoever has a row to itself may rely on what it then reads: no other writer of the row commits between that and its own commit.
+pub fn check_turns(oracle: &Oracle) -> Verdict {
+    let mut written: BTreeMap<&RowKey, BTreeSet<Timestamp>> = BTreeMap::new();
+    for commit in &oracle.commits {
+        for write in &commit.request.writes {
+            written.entry(&write.row).or_default().insert(commit.record.timestamp);
+        }
+    }
+    for commit in &oracle.commits {
+        let (attempt, timestamp) = (commit.attempt, commit.record.timestamp);
+        for (row, _, granted) in
+            reservations(attempt).filter(|it| it.1 && !attempt.unlocks(it.0, it.2))
+        {
+            let mut later = attempt.calls.iter().filter(|call| call.asked >= granted);
+            let snapshot = later.find_map(|call| match call.reply()? {
+                Reply::Snapshot(snapshot) if matches!(call.request, Request::Snapshot) => {
+                    Some(*snapshot)
+                }
+                _ => None,
+            });
+            let last = written.get(row).and_then(|all| all.range(..timestamp).next_back());
+            require!(
+                snapshot.is_none_or(|snapshot| last.is_none_or(|last| *last <= snapshot)),
+                "turn",
+                granted,
+                "{} had {row:?} to itself and read at {snapshot:?}, but another wrote it at {last:?}",
                 attempt.id
             );
         }

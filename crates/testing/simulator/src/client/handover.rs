@@ -27,6 +27,22 @@ impl Client {
         };
         self.accomplice(process, async move |client| _ = client.transact(add).await)
     }
+
+    /// A commit that shares the row, and so is handed it too.
+    fn share_elsewhere(&self, process: usize) -> TaskId {
+        let share = async move |transaction: &mut Transaction| {
+            transaction.patient = true;
+            let row = transaction.client.workload.key(ACCOUNTS, &[0]);
+            let increment = transaction.increment(0);
+            transaction.write(
+                row,
+                Change::Edit(increment.edits.clone()),
+                Premise::escrow(increment),
+            );
+            transaction.commit().await
+        };
+        self.accomplice(process, async move |client| _ = client.transact(share).await)
+    }
 }
 
 impl Transaction<'_> {
@@ -39,7 +55,15 @@ impl Transaction<'_> {
         self.client.add_elsewhere(other, HOLD);
         world.sleep(HOLD / 2).await;
         self.add_nothing().await?;
-        let successor = self.client.add_elsewhere(other, Duration::ZERO);
+        let has_sharer = !kills_coordinator && self.client.random.percent(50);
+        if has_sharer {
+            // On the holder's node it is as slow as the holder, and the successor must not get in front of it either.
+            let process = if self.client.random.percent(50) { self.client.process } else { other };
+            self.client.share_elsewhere(process);
+            world.sleep(DELAY).await;
+        }
+        let successor =
+            self.client.add_elsewhere(other, if has_sharer { HOLD } else { Duration::ZERO });
         world.sleep(HOLD).await;
 
         if !kills_coordinator && self.client.random.percent(25) {

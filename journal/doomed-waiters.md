@@ -1,0 +1,23 @@
+# Doomed waiters leave at once
+
+**Problem.** Under REPEATABLE READ, and with a version column, a hot row got slower with more clients. Each waiter that had lost the race was granted the row in turn, and only its own node
+found that out. A client with a fresh snapshot queued behind them all, and was stale by the time that its turn came.
+
+**Above READ COMMITTED** a lock now names its snapshot. The owner refuses it when it arrives, or at the install, if the row is newer. PostgreSQL gives its 40001 as early.
+
+**A version column** is harder. PostgreSQL keeps a row locked that no longer matches after the wait, so it serves such waiters one at a time too.
+
+| Option | Verdict |
+|---|---|
+| The owner tests the condition | It knows no SQL, and guards can't compare numbers for equality. |
+| Every waiter with a condition leaves at the install | A client could tell with two sessions: the row is not left locked. |
+| **They leave if four or more wait** | Chosen. Each runs as if it had come then, which the manual already allows in a crowd. One that still matches queues again, and then stays. |
+
+Six nodes on four busy cores, a debug build, round trips of 5.3 ms, and one run of 5 s each.
+
+| Updates a second, `early_refusals` off and on | 8 clients | 24 |
+|---|---|---|
+| REPEATABLE READ | 10; 16 | 4; 18 |
+| A version column | 15; 17 | 2; 14 |
+
+A winner must read after the last commit, and its transaction takes about ten round trips, which allows 18.

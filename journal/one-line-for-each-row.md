@@ -1,0 +1,46 @@
+# One line for each row
+
+**Problem.** Eight interactive clients joined 200 pipelined ones at one row. They held it for two fifths of the time, and the others lost over two thirds of their rate.
+
+Counting hops showed why. The two kinds of increment waited for each other's timestamps, so each change of kind left the row idle for five round trips. To make
+changes rare, the queue kept each kind in runs. So the interactive clients came as one convoy, and a pipelined client got one commit for each convoy.
+
+## What was built
+
+The owner had four kinds of turn, three ways to ask, two messages and two answers for this. It now has an effect and a state for each entry, and one table of who needs what (`cache/src/line.rs`).
+A commit that keeps meeting busy rows no longer takes its increments exclusively. With `early_entry`, the table has two more cases.
+
+- **A sharer enters behind a holder whose commit has begun.** It makes its other claims meanwhile, and waits before its timestamp.
+- **A holder enters behind sharers at once.** It asks whether they are stamped only if it goes on to learn something. A blind COMMIT passes them.
+
+A change of kind then costs a blind holder nothing. So in a long queue all sharers go in between one holder and the next.
+
+Six nodes on four busy cores, a debug build, round trips of 20.7 ms, and one run of 5 s each. `first` goes on to insert under the row, and `last` commits.
+
+| Pipelined; interactive, a second | Alone | Beside 1 × `last` | 8 × `last` | 8 × `first` |
+|---|---|---|---|---|
+| Off | 1,410 to 1,730 | 1,065; 3 | 453; 17 | 200; 7 |
+| Early entry, with the queue's runs | 1,570 to 1,620 | 1,360; 4 | 501; 17 | |
+| And sharers go first | 1,750 to 1,840 | 1,395; 4 | 847; 23 | 362; 6 |
+
+Beside eight, they lose 53%. The row is held for 48% of the time if a hold is one round trip, and 57% at the 1.2 that it takes when holders are alone.
+
+**Wrong guess.** That the idle trips were the loss. Taking them out gained a tenth, and the rest was the convoy.
+
+## What was not built
+
+| Option | Why not |
+|---|---|
+| The owner tells each entry when its turn has come | It is a second answer, which can overtake the first when a page moves. Asking costs no more, since the holder has entered sooner. |
+| No nomination, so that sharers could go in after every holder | It saves one hop in four. It is now only left out while sharers wait. |
+| No cohorts | They give 8 to 20% on a quick network, in 12 lines. |
+| Chains as entries of the same list | They have the table's rule. But a follower that fails takes all behind it along, which no increment does, so their order stays in `chain.rs`. |
+| No `habit.rs` or `reserved.rs` | To read a row that was only added to takes its predecessors' installs. Without the habit that is a round trip more for each holder. |
+
+So of the modes that the design meant to replace, only their bookkeeping has gone.
+
+## Lazy turns
+
+They are not built. An entry can now be admitted before it has its turn, and its node holds back the requests that need that. Still missing are an entry that does not block a reader,
+dooming it when that reader writes, numbers for the order after an eviction, and a COMMIT that waits for earlier reservers.
+A transfer with a `bigserial` would gain little until an open transaction can draw under rows that it only shares.
