@@ -67,7 +67,11 @@ impl Amount {
     }
 
     pub fn checked_sub(self, other: Amount) -> Option<Amount> {
-        self.checked_add(Amount { digits: -other.digits, scale: other.scale })
+        self.checked_add(other.negated())
+    }
+
+    pub fn negated(self) -> Amount {
+        Amount { digits: -self.digits, scale: self.scale }
     }
 
     fn digits_at(self, scale: u8) -> i128 {
@@ -127,13 +131,18 @@ impl Edit {
     /// The row after `edits`, or `None` if a field is missing, is no number or overflows.
     pub fn apply_all(edits: &[Edit], row: &[u8]) -> Option<Row> {
         let mut result = Row::with_capacity(row.len() + 2);
-        let mut applied = 0;
-        for (column, mut field) in Fields::of(row).enumerate() {
-            for edit in edits.iter().filter(|each| usize::from(each.column()) == column) {
-                field = edit.apply(field)?;
-                applied += 1;
+        let (mut fields, mut applied) = (Fields::of(row), 0);
+        for (column, encoded) in std::iter::from_fn(|| fields.next_encoded()).enumerate() {
+            let mut own =
+                edits.iter().filter(|each| usize::from(each.column()) == column).peekable();
+            if own.peek().is_none() {
+                result.push_encoded(encoded);
+                continue;
             }
-            result.push(field);
+            let old = Fields::of(encoded).next()?;
+            result.push(
+                own.inspect(|_| applied += 1).try_fold(old, |field, edit| edit.apply(field))?,
+            );
         }
         (applied == edits.len()).then_some(result)
     }

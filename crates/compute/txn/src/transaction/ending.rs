@@ -96,6 +96,10 @@ impl Transaction {
     fn take_commit(&self) -> Result<Option<Commit>> {
         let mut state = self.usable_state()?;
         self.end_staging(&mut state)?;
+        let is_untouched = state.buffer.slots().is_empty() && state.buffer.written_bytes() == 0;
+        if is_untouched && state.spill.is_none() && !state.table_locks.has_closed() {
+            return Ok(None);
+        }
         state.buffer.check_size()?;
         let is_ahead = state.attempt.is_far_ahead();
         // Only the engine can tell whether locks have lasted through to the end.

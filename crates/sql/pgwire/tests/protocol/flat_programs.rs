@@ -18,6 +18,16 @@ const SETUP: &str = "
     CREATE TABLE b (a int REFERENCES a ON DELETE CASCADE, line int, note text DEFAULT 'none', PRIMARY KEY (a, line));
     CREATE INDEX ON b (note);
     CREATE TABLE c (id int PRIMARY KEY, n int8 NOT NULL DEFAULT 0, a int REFERENCES a, sum numeric(3, 1) CHECK (sum < n));
+    CREATE TABLE d (id int PRIMARY KEY, n int, seen int8);
+    CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        RAISE NOTICE '% % % %', TG_WHEN, OLD, NEW, (SELECT sum(n) FROM d);
+        IF TG_OP = 'DELETE' THEN RETURN CASE WHEN OLD.n <> 1 THEN OLD END; END IF;
+        IF NEW.n = 4 AND TG_WHEN = 'BEFORE' THEN UPDATE d SET n = 3 WHERE id = 2; END IF;
+        NEW.seen = (SELECT count(*) FROM d);
+        RETURN CASE WHEN NEW.n <> 0 THEN NEW END;
+    END $$;
+    CREATE TRIGGER early BEFORE INSERT OR UPDATE OR DELETE ON d FOR EACH ROW EXECUTE FUNCTION watch();
+    CREATE TRIGGER late AFTER INSERT OR UPDATE OR DELETE ON d FOR EACH ROW EXECUTE FUNCTION watch();
     CREATE FUNCTION pay(k int, amount int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE after a; BEGIN
         UPDATE a SET sum = sum * amount, version = version + 1 WHERE id = k RETURNING * INTO STRICT after;
         INSERT INTO b VALUES (k, after.version % 5) ON CONFLICT DO NOTHING;
@@ -52,6 +62,11 @@ const STATEMENTS: &[&str] = &[
     "UPDATE c SET a = $2 WHERE id = $1",
     "DELETE FROM a WHERE id = $1 AND sum >= $2::int RETURNING sum",
     "DELETE FROM c WHERE id = $1 + $2::int",
+    "SELECT * FROM a WHERE code = $1 AND id <> $2 LIMIT 1",
+    "INSERT INTO d VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING *",
+    "INSERT INTO d VALUES ($1 + 1, $2), ($1, 2)",
+    "UPDATE d SET n = $2 WHERE id = $1 RETURNING *",
+    "DELETE FROM d WHERE id = $1 + $2::int / 2 RETURNING *",
     "SELECT pay($1, $2)",
 ];
 const CONTROL: &[&str] = &[

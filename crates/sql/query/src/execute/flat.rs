@@ -1,14 +1,16 @@
 //! Running a [`Flat`] program. It allocates only what the transaction keeps.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use tidepool_base::{Row, Shortcut, await_apart, mark, planted};
-use tidepool_txn::{RowKey, Source, View};
+use tidepool_catalog::Table;
+use tidepool_txn::{GuessHabit, RowKey, Source, View};
 use tidepool_types::{Context, Result, Value};
 
 use super::deferred::evaluate_alone;
 use super::lock_one::{
-    Candidate, Finding, Location, locate, lock_if_matching, may_lock_blindly, named_key,
+    Candidate, Finding, Location, locate, lock_if_matching, may_lock_blindly, named_key, row_of,
 };
 use super::modify::{DOUBT_AFTER_CONFLICT, pass_over};
 use super::rows::recycle;
@@ -82,7 +84,10 @@ impl Runner<'_> {
                 mark!(flat_program_computes);
                 give(self.flat, &inputs, &mut self.first).map(|()| Verdict::Done(1))
             }
-            Work::Read(lookup) if Shortcut::LoneReads.is_on() => self.read(lookup, host).await,
+            Work::Read(lookup) if Shortcut::LoneReads.is_on() => {
+                self.read(lookup, None, host).await
+            }
+            Work::Search(lookup, habit) => self.read(lookup, Some(habit), host).await,
             Work::Lock(lookup, lock, change) if may_lock_blindly(&lookup.row, &self.view) => {
                 self.lock(lookup, lock, change.as_ref(), host).await
             }
@@ -91,14 +96,23 @@ impl Runner<'_> {
         }
     }
 
-    async fn read(&mut self, lookup: &Lookup, host: &dyn Host) -> Result<Verdict> {
+    async fn read(
+        &mut self,
+        lookup: &Lookup,
+        habit: Option<&Arc<GuessHabit>>,
+        host: &dyn Host,
+    ) -> Result<Verdict> {
         mark!(flat_program_reads);
         let (parameters, context) = (self.parameters, host.context());
         let inputs = Inputs::new(&[], parameters, context);
         let Some(at) = named_key(&lookup.table, &lookup.row, &inputs)? else {
             return Ok(Verdict::Done(0));
         };
-        let (row, values) = (self.view.get_alone(&at).await?, &mut self.scratch.found);
+        let row = match habit {
+            None => self.view.get_alone(&at).await?,
+            Some(habit) => await_apart!(search(&lookup.table, &at, habit, &self.view))?,
+        };
+        let values = &mut self.scratch.found;
         if !row.map_or(Ok(false), |row| lookup.matches(&row, values, parameters, context))? {
             return Ok(Verdict::Done(0));
         }
@@ -137,32 +151,35 @@ impl Runner<'_> {
             Box::pin(transaction.observe(Source::Clock)).await?;
         }
         let Some(stored) = found else { return Ok(Verdict::Done(0)) };
-        match change {
-            Some(change) => self.change(change, &at, &stored, host).await?,
-            None => {
-                let inputs = Inputs::new(&self.scratch.found, parameters, context);
-                give(self.flat, &inputs, &mut self.first)?
+        let (left, is_written) = match change {
+            None => (&self.scratch.found, true),
+            Some(Change { layout, assignments: None, .. }) => {
+                mark!(flat_program_deletes);
+                let (_current, old) = (self.view.make_current(), &self.scratch.found);
+                let mut writer = TableWriter::sharing(layout.clone(), self.scratch.agenda.clone());
+                (old, Box::pin(writer.delete(host, &at.key, old)).await?)
             }
+            Some(change @ Change { assignments: Some(assignments), .. }) => {
+                let is_written = self.update(change, assignments, &at, &stored, host).await?;
+                (&self.scratch.made, is_written)
+            }
+        };
+        if is_written {
+            give(self.flat, &Inputs::new(left, parameters, host.context()), &mut self.first)?;
         }
-        Ok(Verdict::Done(1))
+        finish(&self.scratch.agenda, host).await.map(|()| Verdict::Done(is_written.into()))
     }
 
-    async fn change(
+    /// Returns false if a trigger skipped the row.
+    async fn update(
         &mut self,
-        Change { layout, assignments, may_splice }: &Change,
+        Change { layout, may_splice, .. }: &Change,
+        assignments: &[(u16, Expr)],
         at: &RowKey,
         stored: &Row,
         host: &mut dyn Host,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let Scratch { found: old, made: new, agenda } = &mut *self.scratch;
-        let Some(assignments) = assignments else {
-            mark!(flat_program_deletes);
-            let _current = self.view.make_current();
-            let mut writer = TableWriter::sharing(layout.clone(), agenda.clone());
-            Box::pin(writer.delete(host, &at.key, old)).await?;
-            give(self.flat, &Inputs::new(old, self.parameters, host.context()), &mut self.first)?;
-            return finish(agenda, host).await;
-        };
         mark!(flat_program_updates);
         new.extend(old.iter().map(Value::copied));
         let inputs = Inputs::new(old, self.parameters, host.context());
@@ -170,20 +187,19 @@ impl Runner<'_> {
             new[usize::from(*position)].set(inputs.value(expr)?);
         }
         let is_assigned = |at: usize| assignments.iter().any(|it| usize::from(it.0) == at);
-        if !(*may_splice && layout.splice(host, at, stored, new, is_assigned).await?) {
-            if *may_splice {
-                mark!(flat_program_decodes_the_rest);
-                decode(layout.table.columns.iter().enumerate(), stored, old)?;
-                let others = (0..old.len()).filter(|&at| !is_assigned(at));
-                others.for_each(|at| new[at].set(old[at].copied()));
+        if *may_splice {
+            if layout.splice(host, at, stored, new, is_assigned).await? {
+                return Ok(true);
             }
-            let _current = self.view.make_current();
-            let mut writer = TableWriter::sharing(layout.clone(), agenda.clone())
-                .setting(assignments.iter().map(|it| it.0));
-            await_apart!(writer.update_under(host, &at.key, old, new, &mut NoPolicy))?;
+            mark!(flat_program_decodes_the_rest);
+            decode(layout.table.columns.iter().enumerate(), stored, old)?;
+            let others = (0..old.len()).filter(|&at| !is_assigned(at));
+            others.for_each(|at| new[at].set(old[at].copied()));
         }
-        give(self.flat, &Inputs::new(new, self.parameters, host.context()), &mut self.first)?;
-        finish(agenda, host).await
+        let _current = self.view.make_current();
+        let mut writer = TableWriter::sharing(layout.clone(), agenda.clone())
+            .setting(assignments.iter().map(|it| it.0));
+        await_apart!(writer.update_under(host, &at.key, old, new, &mut NoPolicy))
     }
 
     async fn insert(&mut self, insertion: &Insertion, host: &mut dyn Host) -> Result<Verdict> {
@@ -215,7 +231,9 @@ impl Runner<'_> {
         let mut count = 0;
         for row in 0..whole_rows {
             let row = &mut made[row * width..][..width];
-            writer.prepare_insert(host, row, &mut NoPolicy).await?;
+            if !writer.prepare_insert(host, row, &mut NoPolicy).await? {
+                continue;
+            }
             if let Some(conflict) = &insertion.conflict
                 && !(conflict.doubt.conflicts.fade() == 0
                     && writer.will_assume_free(host, row).await)
@@ -237,6 +255,20 @@ impl Runner<'_> {
         }
         finish(agenda, host).await.map(|()| Verdict::Done(count))
     }
+}
+
+/// The row behind an index's entry.
+async fn search(
+    table: &Table,
+    at: &RowKey,
+    habit: &Arc<GuessHabit>,
+    view: &View,
+) -> Result<Option<Row>> {
+    mark!(flat_program_searches);
+    view.guess(habit);
+    view.lock_deferred_increments(&[table.tree]).await?;
+    let Some(entry) = view.get(at).await? else { return Ok(None) };
+    Ok(view.get(&row_of(table, at, &entry)?).await?)
 }
 
 /// Appends the values to `row`.
@@ -270,7 +302,7 @@ fn give(flat: &Flat, inputs: &Inputs<'_>, first: &mut Option<&mut Vec<Value>>) -
     Ok(())
 }
 
-/// Enforces foreign keys.
+/// Enforces foreign keys, and fires the AFTER triggers.
 #[inline]
 async fn finish(agenda: &Agenda, host: &mut dyn Host) -> Result<()> {
     if planted!(sql_flat_program_skips_checks) {

@@ -84,7 +84,7 @@ pub(super) fn named_key(
     Ok((key.len() <= Key::MAX_BYTES).then_some(RowKey { tree, key }))
 }
 
-fn row_of(table: &Table, at: &RowKey, entry: &[u8]) -> Result<RowKey> {
+pub(super) fn row_of(table: &Table, at: &RowKey, entry: &[u8]) -> Result<RowKey> {
     Ok(RowKey { tree: table.tree, key: Index::table_key_of(&at.key, entry)?.into() })
 }
 

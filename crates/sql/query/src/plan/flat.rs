@@ -9,11 +9,11 @@
 use std::sync::Arc;
 
 use tidepool_catalog::Table;
-use tidepool_txn::WaitPolicy;
+use tidepool_txn::{GuessHabit, WaitPolicy};
 use tidepool_types::{Comparison, Value};
 
 use super::returned::unprojected;
-use crate::execute::MAX_ASSUMED_ROWS;
+use crate::execute::{MAX_ASSUMED_ROWS, guess_habit};
 use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Action, Conflict, Kind, Lock, Modify, Node, OnlyRow, Program, Scan, TableSlots};
 use crate::{Duty, Event, TableLayout};
@@ -31,6 +31,8 @@ pub struct Flat {
 pub enum Work {
     Nothing,
     Read(Lookup),
+    /// The same by a unique index. Its entry and the row must be of one moment.
+    Search(Lookup, Arc<GuessHabit>),
     /// With what it then does to the row, if anything.
     Lock(Lookup, Box<Lock>, Option<Change>),
     Insert(Insertion),
@@ -75,7 +77,7 @@ impl Flat {
             ctes,
             calls_functions,
             takes_snapshot_first: false,
-            needs_snapshot_to_wait: false,
+            needs_snapshot_to_wait,
             locking_parts: 0,
             may_outdate_checks: false,
             guarded: None,
@@ -95,7 +97,6 @@ impl Flat {
         };
         let stands_alone = subqueries.is_empty()
             && ctes.is_empty()
-            && scanned_trees.is_empty()
             && tried_trees.is_empty()
             && partitioned.is_empty()
             && parameterized_scans.is_empty()
@@ -112,13 +113,17 @@ impl Flat {
             }
             _ if *calls_functions => return None,
             Kind::Unit => (Work::Nothing, Vec::new()),
-            Kind::Scan(scan) => (Work::Read(Lookup::of_scan(scan)?), columns_of(&scan.of)),
+            Kind::Scan(scan) => (Work::of_scan(scan, program)?, columns_of(&scan.of)),
             Kind::Lock(lock) => {
                 let lookup = Lookup::of_lock(lock)?;
                 (Work::Lock(lookup, lock.clone(), None), columns_of(&lock.targets[0].of))
             }
             _ => return None,
         };
+        let needs_moment = *needs_snapshot_to_wait || !scanned_trees.is_empty();
+        if needs_moment != matches!(work, Work::Search(..)) {
+            return None;
+        }
         let outputs = over(&columns, &outputs)?;
         work.decode_only_what_is_read(&outputs);
         Some(Flat { limit, work, outputs, reads_clock: program.reads_clock() })
@@ -158,7 +163,9 @@ fn over<'e>(slots: &[Slot], exprs: impl IntoIterator<Item = &'e Expr>) -> Option
 impl Work {
     fn decode_only_what_is_read(&mut self, outputs: &[Expr]) {
         let (lookup, change) = match self {
-            Work::Read(lookup) | Work::Lock(lookup, _, None) => (lookup, None),
+            Work::Read(lookup) | Work::Search(lookup, _) | Work::Lock(lookup, _, None) => {
+                (lookup, None)
+            }
             Work::Lock(lookup, _, Some(change)) if change.may_splice => (lookup, Some(&*change)),
             _ => return,
         };
@@ -167,6 +174,18 @@ impl Work {
         let readers = outputs.iter().chain(&lookup.conditions).chain(values).chain(checks);
         let read = Slots::from_iter(readers.flat_map(Expr::slots));
         lookup.columns = read.iter().map(|slot| slot.0).collect();
+    }
+
+    fn of_scan(scan: &Scan, program: &Program) -> Option<Work> {
+        let key = over(&[], scan.only_entry().filter(|_| scan.takes.is_none())?)?;
+        let (index, (preconditions, one_time_filters)) = (scan.access.index, Default::default());
+        let row = OnlyRow { index, key, preconditions, one_time_filters, is_alone: true };
+        let lookup = Lookup::new(&scan.of, row, &scan.filter)?;
+        match index {
+            None => scan.alone.then_some(Work::Read(lookup)),
+            Some(index) if scan.is_covered_by(index) => None,
+            Some(_) => Some(Work::Search(lookup, guess_habit(program)?)),
+        }
     }
 
     fn of_write(modify: &Modify, input: &Node, calls_functions: bool) -> Option<Work> {
@@ -179,8 +198,12 @@ impl Work {
             Action::Delete => Event::Delete,
             Action::Merge(_) => return None,
         };
-        let is_served =
-            |layout: &TableLayout| layout.is_served_by(&[event], &modify.assigned(), is_done);
+        let is_served = |layout: &TableLayout| {
+            let Table { triggers, transitions, .. } = &*layout.table;
+            let sees_only_rows =
+                triggers.iter().all(|it| it.for_each_row) && transitions.is_empty();
+            sees_only_rows && layout.is_served_by(&[event], &modify.assigned(), is_done)
+        };
         if !policies.is_empty() || !modify.layouts().all(is_served) {
             return None;
         }
@@ -205,7 +228,7 @@ impl Work {
     }
 }
 
-/// It has a [`crate::TableWriter`], but no statement for triggers to fire in.
+/// It has a [`crate::TableWriter`].
 fn is_done(duty: Duty) -> bool {
     matches!(
         duty,
@@ -218,6 +241,7 @@ fn is_done(duty: Duty) -> bool {
             | Duty::Exclusion { .. }
             | Duty::Parents { .. }
             | Duty::Children { .. }
+            | Duty::Trigger { .. }
             | Duty::ReplicaIdentity
             | Duty::FeedEvents
             | Duty::OwnSession
@@ -225,13 +249,6 @@ fn is_done(duty: Duty) -> bool {
 }
 
 impl Lookup {
-    fn of_scan(scan: &Scan) -> Option<Lookup> {
-        let key = over(&[], scan.only_key().filter(|_| scan.alone && scan.takes.is_none())?)?;
-        let (preconditions, one_time_filters) = Default::default();
-        let row = OnlyRow { index: None, key, preconditions, one_time_filters, is_alone: true };
-        Lookup::new(&scan.of, row, &scan.filter)
-    }
-
     fn of_lock(lock: &Lock) -> Option<Lookup> {
         let ([target], Some(row)) = (&lock.targets[..], &lock.only_row) else { return None };
         let is_plain = row.is_alone && row.one_time_filters.is_empty() && lock.redo.is_empty();

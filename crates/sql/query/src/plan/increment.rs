@@ -451,11 +451,7 @@ fn amount_of(expr: &Expr, negated: bool, inputs: &Inputs<'_>) -> Option<Amount> 
     match inputs.value(expr).ok()? {
         Value::Int(number) if negated => number.checked_neg().map(Amount::from),
         Value::Int(number) => Some(number.into()),
-        other if negated => {
-            let amount = other.to_amount()?;
-            let divisor = 10_i128.pow((Amount::MAX_SCALE - amount.scale()).into());
-            Amount::new(-amount.units() / divisor, amount.scale())
-        }
+        other if negated => other.to_amount().map(Amount::negated),
         other => other.to_amount(),
     }
 }

@@ -59,7 +59,7 @@ fn check(path: &str) {
 fn statements_by_key_take_every_step_of_a_flat_program() {
     let marks = Marks::start();
     check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts/keys.sql"));
-    let steps = ["computes", "reads", "locks", "updates", "deletes", "inserts"];
+    let steps = ["computes", "reads", "searches", "locks", "updates", "deletes", "inserts"];
     for step in steps.into_iter().chain([
         "meets_a_conflict",
         "decodes_the_rest",

@@ -24,6 +24,12 @@ one
 (requests: 0)
 > SELECT name FROM account WHERE id = $1 LIMIT $2 \bind 1 -1
 ERROR 2201W: LIMIT must not be negative
+> SELECT id, balance FROM account WHERE name = $1 \bind two \requests
+2 | 20.00
+(requests: 2)
+> SELECT balance FROM account WHERE name = 'none' \requests
+(no rows)
+(requests: 1)
 > SELECT 1 / version FROM account WHERE id = 1
 ERROR 22012: division by zero
 
