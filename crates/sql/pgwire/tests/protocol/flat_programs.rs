@@ -128,11 +128,11 @@ fn queue_request(client: &mut RawClient, random: &mut SmallRng) -> String {
     story
 }
 
-/// PostgreSQL meets some errors as it binds, and so before it has described the rows.
+/// PostgreSQL meets some errors as it binds. It describes the rows of a simple query's write only after its errors and notices.
 fn answers(client: &mut RawClient) -> Vec<String> {
     let mut all = crate::mirror::answers(client, 1);
-    let is_prelude =
-        |it: &[String]| matches!(&*it[0], "2" | "n" | "T") && it[1].starts_with("ERROR");
+    all.retain(|it| it != "T");
+    let is_prelude = |it: &[String]| matches!(&*it[0], "2" | "n") && it[1].starts_with("ERROR");
     while let Some(at) = all.windows(2).position(is_prelude) {
         all.remove(at);
     }

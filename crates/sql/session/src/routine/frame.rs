@@ -607,7 +607,10 @@ impl<'call> Frame<'call> {
                 check_nesting(shape, MAX_RECORD_DEPTH)?;
                 record = record.within_limits()?;
             }
+            let is_declared =
+                matches!(declared, Type::Record(Some(own)) if Arc::ptr_eq(own, shape));
             let record = match has_row {
+                _ if is_declared && !nests && !is_checked => record,
                 true => self.convert(record, &Type::RECORD, declared).await?,
                 false => convert(record, &Type::RECORD, declared, &self.session.context)?,
             };
