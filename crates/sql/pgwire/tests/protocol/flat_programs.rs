@@ -97,7 +97,7 @@ fn queue_request(client: &mut RawClient, random: &mut SmallRng) -> String {
         return sql.to_string();
     }
     let (is_simple, mut story) = (random.random_ratio(1, 5), String::new());
-    for _ in 0..random.random_range(1..=3) {
+    for later in (0..random.random_range(1..=3)).rev() {
         let (number, form) = (random.random_range(0..STATEMENTS.len()), random.random_range(0..4));
         let (sql, name) = (STATEMENTS[number], &format!("s{number}"));
         let arguments = [random.random_range(1..=4), random.random_range(0..=4)];
@@ -106,7 +106,8 @@ fn queue_request(client: &mut RawClient, random: &mut SmallRng) -> String {
         if is_simple {
             continue;
         }
-        let max_rows = *[0, 0, 1, 2].choose(random).unwrap();
+        // In PostgreSQL, the rest of a request does not see what a suspended portal has written.
+        let max_rows = *[0, 0, if later == 0 { 1 } else { 3 }, 2].choose(random).unwrap();
         story += &format!("-- form {form}, {max_rows} rows\n");
         match form {
             0 => _ = client.parse("", sql).bind("", "", &[first, second]),

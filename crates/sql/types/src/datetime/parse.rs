@@ -5,7 +5,7 @@ use super::{
     Civil, DAY, DAY_NAMES, HOUR, MINUTE, MONTH_NAMES, SECOND, TimeZone, UNIX_EPOCH, checked_date,
     checked_timestamp, join, split,
 };
-use crate::integer::split_sign;
+use crate::integer::{read_plain, split_sign};
 use crate::{Context, Result, SqlError, sql_error};
 
 const MAX_BYTES: usize = 256;
@@ -234,6 +234,9 @@ struct Fields {
 
 impl Fields {
     fn read(text: &str, kind: &str, context: &Context) -> Result<Fields> {
+        if let Some(fields) = Fields::as_drivers_write(text.as_bytes()).filter(|_| kind != "time") {
+            return Ok(fields);
+        }
         let mut fields = Fields {
             expects_time: kind == "time",
             order: context.styles.order,
@@ -248,6 +251,37 @@ impl Fields {
             fields.apply_meridian()
         });
         outcome.map(|()| fields).map_err(|failure| failure.into_error(kind, text))
+    }
+
+    /// `2027-01-31`, perhaps with `12:30:15.5`, and then perhaps `+01` or `-05:30`. Only the date may yet be out of range.
+    fn as_drivers_write(mut text: &[u8]) -> Option<Fields> {
+        // So many digits, after one of the marks if there are any.
+        let take = |text: &mut &[u8], marks: &[u8], digits: usize, limit: i64| {
+            let has_mark = marks.is_empty() || marks.contains(text.split_off_first()?);
+            let digits = text.split_off(..digits).filter(|it| has_mark && it[0] != b'-')?;
+            read_plain(digits).filter(|&number| number < limit)
+        };
+        let text = &mut text;
+        let (year, month) = (take(text, b"", 4, 10_000)?, take(text, b"-", 2, 100)?);
+        let (year, month, day) = (Some(year), Some(month), Some(take(text, b"-", 2, 100)?));
+        let mut fields = Fields { year, month, day, ..Fields::default() };
+        if text.is_empty() {
+            return Some(fields);
+        }
+        let mut time = take(text, b" T", 2, 24)? * HOUR + take(text, b":", 2, 60)? * MINUTE;
+        time += take(text, b":", 2, 60)? * SECOND;
+        if let [b'.', rest @ ..] = text {
+            let digits = rest.iter().take(6).take_while(|it| it.is_ascii_digit()).count().max(1);
+            time += take(text, b".", digits, SECOND)? * 10_i64.pow(6 - digits as u32);
+        }
+        fields.time = Some(time);
+        if let Some(&sign) = text.first() {
+            let hours = take(text, b"+-", 2, 16)?;
+            let minutes = if text.is_empty() { 0 } else { take(text, b":", 2, 60)? };
+            fields.offset =
+                Some((hours * HOUR + minutes * MINUTE) * if sign == b'-' { -1 } else { 1 });
+        }
+        text.is_empty().then_some(fields)
     }
 
     fn take(&mut self, token: Token<'_>, context: &Context) -> Result<(), Failure> {
@@ -487,4 +521,37 @@ pub(crate) fn time_of_day(hours: i64, minutes: i64, micros: i64) -> Option<i64> 
         && (0..60).contains(&minutes)
         && (0..61 * SECOND).contains(&micros);
     valid.then(|| hours * HOUR + minutes * MINUTE + micros).filter(|time| *time <= DAY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FieldOrder;
+
+    /// A space before it leaves a text to the tokenizer.
+    #[test]
+    fn what_drivers_write_is_read_as_the_tokenizer_would() {
+        let (mut context, mut quick) = (Context::default(), 0);
+        context.time_zone = TimeZone::fixed(-90 * MINUTE).unwrap();
+        for order in [FieldOrder::Mdy, FieldOrder::Dmy, FieldOrder::Ymd] {
+            context.styles.order = order;
+            for whole in ["2024-02-29 23:59:59.1234567-15:30:1", "0001-12-01T00:00:00.5+05:45"] {
+                let places = (1..=whole.len()).flat_map(|end| (0..end).map(move |at| (end, at)));
+                for ((end, at), other) in
+                    places.flat_map(|it| b"01369-+:. T".map(|byte| (it, byte)))
+                {
+                    let mut text = whole[..end].to_owned();
+                    text.replace_range(at..=at, &char::from(other).to_string());
+                    let read = |text: &str| {
+                        let stamps = [true, false].map(|it| timestamp(text, it, &context));
+                        let day = date(text, &context).map_err(|it| it.state);
+                        (stamps.map(|it| it.map_err(|it| it.state)), day)
+                    };
+                    assert_eq!(read(&text), read(&format!(" {text}")), "{text}");
+                    quick += usize::from(Fields::as_drivers_write(text.as_bytes()).is_some());
+                }
+            }
+        }
+        assert!(quick > 1000, "{quick}");
+    }
 }
