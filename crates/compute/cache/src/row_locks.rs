@@ -342,7 +342,11 @@ impl RowLocks {
     pub fn place_in_queue(&self, transaction: TransactionId, want: &Want) -> usize {
         let end = self.waiters.len();
         let Premise::Allows { is_exclusive: kind, .. } = want.premise else { return end };
-        if kind
+        if want.is_ranked
+            && let Some(place) = self.place_among_ranked()
+        {
+            return place;
+        } else if kind
             && Shortcut::Cohorts.is_on()
             && let Some(place) = self.place_in_cohort(transaction)
         {
@@ -354,6 +358,15 @@ impl RowLocks {
             && before.next().is_some_and(|it| it.reserves(kind))
             && before.any(|it| !it.reserves(kind));
         if joins { place } else { end }
+    }
+
+    /// Ranked waiters are granted the row together, and so are those of a chain. If the two alternated, each would have it alone.
+    /// So they stand together, past a chain's, and in a long queue past anyone. Once they have the row, the next queue behind those.
+    fn place_among_ranked(&self) -> Option<usize> {
+        let place = 1 + self.waiters.iter().rposition(|it| it.want().is_ranked)?;
+        let follows = |it: &Waiter| matches!(it.want().premise, Premise::Successor { .. });
+        let is_long = self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS;
+        (is_long || self.waiters.range(place..).all(follows)).then_some(place)
     }
 
     /// In a long queue of open transactions' increments, those of one shard stand together, as in a cohort lock (Dice and

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use tidepool_base::{Change, Edit, Field, Increment, Row, TransactionId, TreeId};
 use tidepool_protocol::{
-    Commit, EngineError, LockMode, Premise, Reply, Request, RowKey, SequenceCall, Values, Write,
+    Commit, Draw, EngineError, LockMode, Premise, Reply, Request, RowKey, SequenceCall, Values,
+    Write,
 };
 
 use crate::cluster::{Cluster, commit, key, put, value_of};
@@ -116,7 +117,10 @@ impl Payment {
         let request = match role {
             Role::Timestamps => commit([put(any, number.into())]),
             Role::OrderedIds => Request::Sequence(SEQUENCE, SequenceCall::Draw(1)),
-            Role::RankedIds => Request::Rank(Some((SEQUENCE, 1))),
+            Role::RankedIds => Request::Rank {
+                early: Some(Draw { sequence: SEQUENCE, most: 1 }),
+                later: Vec::new(),
+            },
             Role::Sequencer => {
                 let premise = Premise::successor(Some(one_more().into()), false);
                 Request::Acquire(vec![(key(hot), LockMode::NoKeyUpdate, premise)])

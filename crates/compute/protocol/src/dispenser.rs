@@ -54,6 +54,13 @@ impl Generation {
     pub const NONE: Generation = Generation(Epoch(0), 0);
 }
 
+/// Up to so many values of a sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draw {
+    pub sequence: TreeId,
+    pub most: u64,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SequenceCall {
     /// Up to this many values, and none if the stock is used up.

@@ -216,8 +216,13 @@ pub enum Request {
     /// like them, and all those commit in the order of their draws. Any other request, or a commit that has been overtaken,
     /// fails with [`crate::EngineError::Cascade`]. `LeaveChains` takes this back, and so does an `Acquire` that fails.
     ///
-    /// It may name the draw's sequence and count, which are used as those of `DrawEarly`. The reply is `Noted` or `Refused`, at once.
-    Rank(Option<(TreeId, u64)>),
+    /// The reply is `Noted` or `Refused`, at once.
+    Rank {
+        /// That draw, if it may be made beside the locks, as for `DrawEarly`.
+        early: Option<crate::Draw>,
+        /// These are made in the same instant, if that one finds values. Its reply is then `DispensedAhead`.
+        later: Vec<crate::Draw>,
+    },
     /// Whatever the reply, the transaction can do nothing more afterwards, unless the commit
     /// [`Commit::is_tentative`].
     Commit(Commit),
@@ -263,6 +268,8 @@ pub enum Reply {
     Accompanied,
     Noted,
     Dispensed(crate::Dispensed),
+    /// With the later draws of a [`Request::Rank`], each with its sequence.
+    DispensedAhead(crate::Dispensed, Vec<(TreeId, crate::Dispensed)>),
     Committed,
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
     /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.

@@ -29,6 +29,7 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
         "ranked_commit_is_held",
         "rank_is_overtaken",
         "rank_is_overdue",
+        "later_draw_was_made_ahead",
         "rank_meets_new_epoch",
         "second_run_takes_shared_rows",
     ] {

@@ -116,7 +116,7 @@ impl Cause {
             Request::Commit(_) => Cause::Commit,
             Request::DrawEarly(_)
             | Request::DiscardDraw
-            | Request::Rank(_)
+            | Request::Rank { .. }
             | Request::Sequence(..) => Cause::Sequence,
         }
     }

@@ -97,10 +97,41 @@ fn only_a_statement_that_goes_straight_to_its_commit_comes_to_rank() {
         (0..30).for_each(|_| _ = client.execute(&pay, &[]).unwrap());
         cluster.metric("tidepool_ranked_draws_total") - before
     };
-    assert!(ranked_draws_of("fee") > 10.0);
-    assert_eq!(["clock", "draw"].map(&mut ranked_draws_of), [0.0; 2]);
+    assert!(ranked_draws_of("fee") > 10.0 && ranked_draws_of("draw") > 10.0);
+    assert_eq!(ranked_draws_of("clock"), 0.0);
     // Under a lock this one needs no request, so it finds out only by trying.
     assert!(ranked_draws_of("read") <= 1.0);
+}
+
+#[test]
+fn the_draws_of_later_statements_are_made_with_the_first() {
+    let cluster = bank("");
+    let transfer = |client: &mut RawClient, legs: usize| {
+        client.extended("BEGIN").extended("UPDATE accounts SET n = n + 1 WHERE id = 1");
+        (0..legs).for_each(|_| _ = client.extended("INSERT INTO entries (account) VALUES (1)"));
+        client.extended("INSERT INTO notes (entry) VALUES (currval('entries_id_seq'))");
+        assert_eq!(client.extended("COMMIT").sync().lines().last().unwrap(), "COMMIT");
+    };
+    // Alone, it leaves no gap even when it departs from its habit.
+    let [mut client, others @ ..] = clients(&cluster);
+    for legs in [[2; 10], [1; 10], [3; 10]].concat() {
+        transfer(&mut client, legs);
+    }
+    let last_ids = "SELECT (SELECT max(id) FROM entries) || ' ' || max(id) FROM notes";
+    assert_eq!(value(&mut client, last_ids), "60 30");
+    assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
+
+    run(&mut client, "DELETE FROM entries; DELETE FROM notes");
+    let before = cluster.metric("tidepool_ranked_draws_total");
+    thread::scope(|threads| {
+        for mut client in others.into_iter().chain(clients(&cluster)) {
+            threads.spawn(move || (0..100).for_each(|_| transfer(&mut client, 2)));
+        }
+    });
+    let misplaced = "SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY id) e FROM entries) e
+        JOIN (SELECT entry AS id, row_number() OVER (ORDER BY id) n FROM notes) n USING (id) WHERE e <> 2 * n";
+    assert_eq!(value(&mut client, misplaced), "0");
+    assert!(cluster.metric("tidepool_ranked_draws_total") > before + 100.0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use tidepool_base::control::ControlCommand;
 use tidepool_base::{Epoch, Incarnation, Timestamp, TransactionId, mark};
-use tidepool_protocol::{Dispenser, SequenceCall};
+use tidepool_protocol::{Dispenser, Draw, SequenceCall};
 
 use crate::coordinator::ranks::Ranks;
 use crate::services::Services;
@@ -65,13 +65,17 @@ impl Numbers {
 
     /// Returns whether that was the transaction's last draw.
     pub fn serve_sequence(&mut self, shard: &mut Services, to: Incarnation, call: Call) -> bool {
-        let Call { transaction, ticket, sequence, call, rows } = call;
+        let Call { transaction, ticket, sequence, call, ranked } = call;
         let dispensed = self.dispenser.serve(sequence, call, shard.now);
         if !matches!(call, SequenceCall::GiveBack(..)) {
             let is_draw = matches!(call, SequenceCall::Draw(_) | SequenceCall::DrawLast(_));
-            let is_ranked = !rows.is_empty() && dispensed.values.count > 0;
-            let rank = is_ranked.then(|| self.ranks.draw(&rows, shard.now));
-            let drawn = is_draw.then(|| Drawn { sequence, at: self.issue(1), rank });
+            let is_ranked = !ranked.rows.is_empty() && dispensed.values.count > 0;
+            let rank = is_ranked.then(|| self.ranks.draw(&ranked.rows, shard.now));
+            let draw = |Draw { sequence, most }| {
+                (sequence, self.dispenser.serve(sequence, SequenceCall::Draw(most), shard.now))
+            };
+            let later = ranked.later.into_iter().filter(|_| is_ranked).map(draw).collect();
+            let drawn = is_draw.then(|| Drawn { sequence, at: self.issue(1), rank, later });
             shard.send(to, Message::Dispensed { transaction, ticket, dispensed, drawn });
         }
         matches!(call, SequenceCall::DrawLast(_)) && dispensed.values.count > 0

@@ -17,11 +17,11 @@
 
 use tidepool_base::{Shortcut, Timestamp, TreeId, planted};
 use tidepool_cache::Ticket;
-use tidepool_protocol::{Dispensed, Reply, SequenceCall};
+use tidepool_protocol::{Dispensed, Draw, Reply, SequenceCall};
 
 use crate::services::Services;
 use crate::transactions::drawn_keys::DrawnValue;
-use crate::transactions::ranking::{self, RowTags};
+use crate::transactions::ranking::{self, RankedDraw};
 use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::{Call, Drawn, Item, Message};
@@ -42,12 +42,11 @@ impl EarlyDraw {
         &mut self,
         shard: &mut Services,
         tickets: &mut Tickets,
-        sequence: TreeId,
-        most: u64,
-        rows: RowTags,
+        Draw { sequence, most }: Draw,
+        ranked: RankedDraw,
     ) {
         if Shortcut::EarlyDraws.is_on() && shard.drawing_credit.allows_another() {
-            let call = next_call(tickets, sequence, SequenceCall::Draw(most), rows);
+            let call = next_call(tickets, sequence, SequenceCall::Draw(most), ranked);
             let coordinator = shard.standing.coordinator().expect("an open node has one");
             shard.send(coordinator, Message::Sequence(call.clone()));
             self.0 = Some(Asked { call, floor: Timestamp::ZERO, answer: None });
@@ -85,20 +84,13 @@ impl EarlyDraw {
         self.0.as_ref().map(|it| &it.call).filter(is_same)
     }
 
-    /// Says whether it was waiting for this one.
-    fn note_answer(&mut self, ticket: Ticket, dispensed: Dispensed, drawn: Option<Drawn>) -> bool {
-        let asked = self.0.as_mut().filter(|it| it.call.ticket == ticket);
-        asked.map(|it| it.answer = Some((dispensed, drawn.expect("it was a draw")))).is_some()
-    }
-
     /// Once the value has come: that, or else the call to make again.
     fn settle(&mut self, shard: &mut Services) -> Option<Result<(Dispensed, Drawn), SequenceCall>> {
-        let &Asked { floor, answer, call: Call { call, .. } } = self.0.as_ref()?;
-        let (dispensed, drawn) = answer?;
+        let &Asked { floor, ref answer, call: Call { call, .. } } = self.0.as_ref()?;
+        let (dispensed, drawn) = answer.as_ref()?;
         if drawn.at > floor || planted!(sql_early_draw_always_kept) && dispensed.values.count > 0 {
-            self.0 = None;
             shard.metrics.early_draws += 1;
-            Some(Ok((dispensed, drawn)))
+            self.0.take()?.answer.map(Ok)
         } else {
             self.waste(shard);
             Some(Err(call))
@@ -130,7 +122,7 @@ impl Transaction {
         {
             return;
         }
-        let call = next_call(&mut self.tickets, sequence, call, self.ranking.rows());
+        let call = next_call(&mut self.tickets, sequence, call, self.ranking.for_next_draw());
         self.work = Work::Drawing(call.clone());
         let message = match is_sequenced {
             true => Message::Submission(self.chains.submission(self.id.number, Item::Draw(call))),
@@ -139,26 +131,25 @@ impl Transaction {
         shard.send(coordinator, message);
     }
 
-    /// Returns whether the transaction was waiting for this answer.
+    /// Takes `drawn` unless the transaction has stopped waiting for this answer.
     pub fn handle_dispensed(
         &mut self,
         shard: &mut Services,
         ticket: Ticket,
         dispensed: Dispensed,
-        drawn: Option<Drawn>,
-    ) -> bool {
-        let is_early = self.early_draw.note_answer(ticket, dispensed, drawn);
-        match &self.work {
-            Work::Drawing(_) if is_early => self.use_early_draw(shard),
-            Work::Drawing(call) if call.ticket == ticket => {
-                if dispensed.values.count == 0 {
-                    self.chains.set_promised(false);
-                }
-                self.finish_drawing(shard, dispensed, drawn);
+        drawn: &mut Option<Drawn>,
+    ) {
+        if let Some(early) = self.early_draw.0.as_mut().filter(|it| it.call.ticket == ticket) {
+            early.answer = Some((dispensed, drawn.take().expect("it was a draw")));
+            if matches!(self.work, Work::Drawing(_)) {
+                self.use_early_draw(shard);
             }
-            _ => return is_early,
+        } else if matches!(&self.work, Work::Drawing(call) if call.ticket == ticket) {
+            if dispensed.values.count == 0 {
+                self.chains.set_promised(false);
+            }
+            self.finish_drawing(shard, dispensed, drawn.take());
         }
-        true
     }
 
     /// For a transaction that has its locks and wants its value.
@@ -173,22 +164,34 @@ impl Transaction {
 
     fn finish_drawing(&mut self, shard: &mut Services, dispensed: Dispensed, drawn: Option<Drawn>) {
         let Work::Drawing(call) = std::mem::take(&mut self.work) else { unreachable!() };
-        let rank = drawn.and_then(|it| it.rank);
+        let (rank, later) = drawn.map(|it| (it.rank, it.later)).unwrap_or_default();
         shard.metrics.ranked_draws += u64::from(rank.is_some());
         self.ranking.note_draw(rank);
         self.drawn = DrawnValue::of(call.sequence, dispensed, shard.now);
-        self.reply(shard, Ok(Reply::Dispensed(dispensed)));
+        let reply = match later.is_empty() {
+            true => Reply::Dispensed(dispensed),
+            false => Reply::DispensedAhead(dispensed, later),
+        };
+        self.reply(shard, Ok(reply));
     }
 }
 
-fn next_call(tickets: &mut Tickets, sequence: TreeId, call: SequenceCall, rows: RowTags) -> Call {
-    Call { transaction: tickets.owner.number, ticket: tickets.take(1), sequence, call, rows }
+fn next_call(
+    tickets: &mut Tickets,
+    sequence: TreeId,
+    call: SequenceCall,
+    ranked: RankedDraw,
+) -> Call {
+    Call { transaction: tickets.owner.number, ticket: tickets.take(1), sequence, call, ranked }
 }
 
 /// For a draw that no one has seen.
 pub fn take_back(shard: &mut Services, drawn: Drawn, dispensed: Dispensed) {
     drawn.rank.into_iter().for_each(|rank| ranking::step_aside(shard, rank));
-    give_back(shard, drawn.sequence, dispensed);
+    for (sequence, dispensed) in drawn.later.into_iter().rev().chain([(drawn.sequence, dispensed)])
+    {
+        give_back(shard, sequence, dispensed);
+    }
 }
 
 /// For values that no one has seen.
@@ -196,8 +199,13 @@ pub fn give_back(shard: &mut Services, sequence: TreeId, dispensed: Dispensed) {
     let coordinator = shard.standing.coordinator().filter(|_| shard.standing.is_open());
     if let Some(coordinator) = coordinator.filter(|_| dispensed.values.count > 0) {
         let call = SequenceCall::GiveBack(dispensed.generation, dispensed.values);
-        let call =
-            Call { transaction: 0, ticket: Ticket::NONE, sequence, call, rows: RowTags::new() };
+        let call = Call {
+            transaction: 0,
+            ticket: Ticket::NONE,
+            sequence,
+            call,
+            ranked: RankedDraw::default(),
+        };
         shard.send(coordinator, Message::Sequence(call));
     }
 }

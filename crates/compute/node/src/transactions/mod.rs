@@ -37,7 +37,7 @@ pub(crate) mod waiving;
 use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, planted};
 use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket};
 use tidepool_protocol::{
-    Cost, EngineError, Proviso, Reply, Request, RowKey, TableLock, WaitPolicy,
+    Cost, Draw, EngineError, Proviso, Reply, Request, RowKey, TableLock, WaitPolicy,
 };
 
 use crate::services::Services;
@@ -333,11 +333,12 @@ impl Transaction {
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => {
                 if !self.chains.is_involved() {
-                    self.early_draw.ask(shard, &mut self.tickets, sequence, 1, Default::default());
+                    let draw = Draw { sequence, most: 1 };
+                    self.early_draw.ask(shard, &mut self.tickets, draw, Default::default());
                 }
                 self.reply(shard, Ok(Reply::Noted));
             }
-            Request::Rank(early) => self.announce_rank(shard, early),
+            Request::Rank { early, later } => self.announce_rank(shard, early, later),
             Request::Sequence(sequence, call) => self.call_dispenser(shard, sequence, call),
             Request::Assist(leader) => {
                 self.role.assist(leader);

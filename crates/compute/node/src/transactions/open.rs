@@ -150,7 +150,7 @@ impl Transactions {
         let request = match request {
             Request::AcquireWith(needs, _) => Request::Acquire(needs),
             Request::Spill { writer, writes } => self.prepare_batch(number, writer, writes),
-            Request::Rank(_) if is_nearly_alone => Request::Rank(None),
+            Request::Rank { later, .. } if is_nearly_alone => Request::Rank { early: None, later },
             other => other,
         };
         self.with(number, |transaction| {
@@ -293,11 +293,10 @@ impl Transactions {
         number: u64,
         ticket: Ticket,
         dispensed: Dispensed,
-        drawn: Option<Drawn>,
+        mut drawn: Option<Drawn>,
     ) {
-        let mut is_awaited = false;
-        self.with(number, |it| is_awaited = it.handle_dispensed(shard, ticket, dispensed, drawn));
-        if let Some(drawn) = drawn.filter(|_| !is_awaited) {
+        self.with(number, |it| it.handle_dispensed(shard, ticket, dispensed, &mut drawn));
+        if let Some(drawn) = drawn {
             drawing::take_back(shard, drawn, dispensed);
         }
     }

@@ -13,9 +13,11 @@ use std::hash::{BuildHasher, BuildHasherDefault};
 use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Timestamp, TreeId, mark, planted};
+use tidepool_base::{Timestamp, mark, planted};
 use tidepool_cache::Ticket;
-use tidepool_protocol::{EngineError, KeyLock, Premise, Reply, Request, RowKey, SequenceCall};
+use tidepool_protocol::{
+    Draw, EngineError, KeyLock, Premise, Reply, Request, RowKey, SequenceCall,
+};
 
 use crate::services::Services;
 use crate::transactions::commit::Stage;
@@ -48,6 +50,14 @@ pub struct Rank {
     pub rows: RowTags,
 }
 
+/// What goes with a draw that is to have a rank. Any other has no rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RankedDraw {
+    pub rows: RowTags,
+    /// See [`Request::Rank`].
+    pub later: Vec<Draw>,
+}
+
 /// To the coordinator.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RankedCommit {
@@ -68,9 +78,12 @@ pub enum Errand {
 pub enum Ranking {
     #[default]
     None,
-    /// Its next request reserves the rows, and may make this draw beside that.
-    Announced(Option<(TreeId, u64)>),
-    Sharing(RowTags),
+    /// Its next request reserves the rows.
+    Announced {
+        early: Option<Draw>,
+        later: Vec<Draw>,
+    },
+    Sharing(RankedDraw),
     Ranked {
         rank: Rank,
         /// It has neither come for its timestamp nor stepped aside.
@@ -99,17 +112,16 @@ impl Ranking {
         matches!(self, Ranking::Sharing(_)) && is_shared(premise)
     }
 
-    /// Those that its next draw names.
-    pub fn rows(&self) -> RowTags {
+    pub fn for_next_draw(&self) -> RankedDraw {
         match self {
-            Ranking::Sharing(rows) => rows.clone(),
-            _ => RowTags::new(),
+            Ranking::Sharing(draw) => draw.clone(),
+            _ => RankedDraw::default(),
         }
     }
 
     /// For a draw that SQL is about to see.
     pub fn note_draw(&mut self, number: Option<u64>) {
-        if let (Ranking::Sharing(rows), Some(number)) = (&mut *self, number) {
+        if let (Ranking::Sharing(RankedDraw { rows, .. }), Some(number)) = (&mut *self, number) {
             let rank = Rank { number, rows: std::mem::take(rows) };
             *self = Ranking::Ranked { rank, is_awaited: true };
         }
@@ -149,7 +161,7 @@ impl Ranking {
     /// The next coordinator knows of no rank. After an eviction, no owner knows which reservations were ranked either.
     pub fn enter_epoch(&mut self, is_new_era: bool) {
         match self {
-            Ranking::None | Ranking::Announced(_) => {}
+            Ranking::None | Ranking::Announced { .. } => {}
             Ranking::Sharing(_) if !is_new_era => {}
             _ if planted!(sql_rank_outlives_epoch) => *self = Ranking::None,
             _ => {
@@ -164,6 +176,12 @@ fn is_shared(premise: &Premise) -> bool {
     matches!(premise, Premise::Allows { is_exclusive: false, .. })
 }
 
+fn shared_rows(locks: &[KeyLock]) -> RowTags {
+    let shared = locks.iter().filter(|(.., premise)| is_shared(premise));
+    let named = if planted!(sql_rank_names_one_row) { 1 } else { usize::MAX };
+    shared.take(named).map(|(row, ..)| RowTag::of(row)).collect()
+}
+
 /// Also for a rank whose values no one has seen.
 pub fn step_aside(shard: &mut Services, rank: u64) {
     if let Some(coordinator) = shard.standing.coordinator() {
@@ -172,22 +190,30 @@ pub fn step_aside(shard: &mut Services, rank: u64) {
 }
 
 impl Transaction {
-    pub fn announce_rank(&mut self, shard: &mut Services, early: Option<(TreeId, u64)>) {
+    pub fn announce_rank(&mut self, shard: &mut Services, early: Option<Draw>, later: Vec<Draw>) {
         if self.chains.is_involved() || self.role.principal().is_some() {
             return self.reply(shard, Ok(Reply::Refused));
         }
-        self.ranking = Ranking::Announced(early);
+        self.ranking = Ranking::Announced { early, later };
         self.reply(shard, Ok(Reply::Noted));
     }
 
     /// Comes before each request, and says whether that may start.
     pub fn admit_in_rank(&mut self, shard: &mut Services, request: &Request) -> bool {
-        match (&self.ranking, request) {
+        match (&mut self.ranking, request) {
             (Ranking::None, _)
             | (Ranking::Sharing(_), Request::Sequence(_, SequenceCall::Draw(_)))
             | (Ranking::Ranked { .. }, Request::Commit(_)) => {}
-            (&Ranking::Announced(early), Request::Acquire(locks) | Request::TryAcquire(locks)) => {
-                self.start_sharing(shard, locks, early)
+            (
+                Ranking::Announced { early, later },
+                Request::Acquire(locks) | Request::TryAcquire(locks),
+            ) => {
+                let early = *early;
+                let draw = RankedDraw { rows: shared_rows(locks), later: std::mem::take(later) };
+                if let Some(early) = early {
+                    self.early_draw.ask(shard, &mut self.tickets, early, draw.clone());
+                }
+                self.ranking = Ranking::Sharing(draw);
             }
             (_, Request::LeaveChains) => self.ranking.end(shard),
             _ => {
@@ -196,20 +222,6 @@ impl Transaction {
             }
         }
         true
-    }
-
-    fn start_sharing(
-        &mut self,
-        shard: &mut Services,
-        locks: &[KeyLock],
-        early: Option<(TreeId, u64)>,
-    ) {
-        let shared = locks.iter().filter(|(.., premise)| is_shared(premise));
-        let named = if planted!(sql_rank_names_one_row) { 1 } else { usize::MAX };
-        self.ranking = Ranking::Sharing(shared.take(named).map(|it| RowTag::of(&it.0)).collect());
-        if let Some((sequence, most)) = early {
-            self.early_draw.ask(shard, &mut self.tickets, sequence, most, self.ranking.rows());
-        }
     }
 
     /// With `None`, a later rank has been stamped.

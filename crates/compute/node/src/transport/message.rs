@@ -12,7 +12,7 @@ use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
 use crate::coordinator::deadlock::Intention;
 use crate::transactions::drawn_keys::KeyCall;
-use crate::transactions::ranking::{Errand, RankedCommit, RowTags};
+use crate::transactions::ranking::{Errand, RankedCommit, RankedDraw};
 use crate::wal::{EncodedWrites, TrimMarks};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -288,8 +288,7 @@ pub struct Call {
     pub ticket: Ticket,
     pub sequence: TreeId,
     pub call: SequenceCall,
-    /// Those that it shares, if it is to get a rank.
-    pub rows: RowTags,
+    pub ranked: RankedDraw,
 }
 
 impl Call {
@@ -298,12 +297,14 @@ impl Call {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Drawn {
     pub sequence: TreeId,
     /// A timestamp that was issued at the moment of the draw.
     pub at: Timestamp,
     pub rank: Option<u64>,
+    /// What came of [`RankedDraw::later`].
+    pub later: Vec<(TreeId, tidepool_protocol::Dispensed)>,
 }
 
 pub type Predecessors = SmallVec<[OfferId; 2]>;

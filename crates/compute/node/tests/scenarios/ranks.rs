@@ -2,7 +2,7 @@
 
 use tidepool_base::{Change, Edit, Increment, TransactionId};
 use tidepool_protocol::{
-    EngineError, LockMode, Premise, Reply, Request, SequenceCall, WaitPolicy, Write,
+    Draw, EngineError, LockMode, Premise, Reply, Request, SequenceCall, WaitPolicy, Write,
 };
 
 use crate::cluster::{Cluster, commit, key, lock, put};
@@ -16,7 +16,13 @@ fn one_more() -> Increment {
 
 fn share(cluster: &mut Cluster, node: u32) -> TransactionId {
     let payment = cluster.begin(node);
-    assert_eq!(cluster.ask(payment, Request::Rank(Some((SEQUENCE, 1)))), Ok(Reply::Noted));
+    assert_eq!(
+        cluster.ask(
+            payment,
+            Request::Rank { early: Some(Draw { sequence: SEQUENCE, most: 1 }), later: Vec::new() }
+        ),
+        Ok(Reply::Noted)
+    );
     let share = (key(ACCOUNT), LockMode::NoKeyUpdate, Premise::escrow(one_more()));
     cluster.submit(payment, Request::Acquire(vec![share]));
     payment
@@ -117,6 +123,26 @@ fn an_increment_that_has_no_rank_waits_for_those_that_have() {
     assert!(is_silent(cluster, deposit));
     start_commit(cluster, payment);
     assert_eq!(cluster.answer(deposit), Ok(Reply::Committed));
+}
+
+#[test]
+fn sharers_that_wait_stand_together_past_those_who_wait_for_a_chain() {
+    let cluster = &mut at_rest();
+    let (holder, follower) = (cluster.begin(1), cluster.begin(2));
+    assert!(cluster.ask(holder, lock(ACCOUNT, LockMode::NoKeyUpdate, WaitPolicy::Wait)).is_ok());
+    let first = share(cluster, 3);
+    assert!(is_silent(cluster, first));
+    let follow = (key(ACCOUNT), LockMode::NoKeyUpdate, Premise::successor(None, false));
+    cluster.submit(follower, Request::Acquire(vec![follow]));
+    assert!(is_silent(cluster, follower));
+    let second = share(cluster, 3);
+    assert!(is_silent(cluster, second));
+    cluster.end(holder);
+    let sharers = [first, second].map(|it| finish_drawing(cluster, it));
+    let third = share(cluster, 3);
+    assert!(is_silent(cluster, third));
+    sharers.into_iter().for_each(|it| start_commit(cluster, it));
+    assert!(matches!(cluster.answer(follower), Ok(Reply::Locked(_))));
 }
 
 #[test]

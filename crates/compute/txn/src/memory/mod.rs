@@ -476,7 +476,7 @@ impl Database {
             // Nothing here loses a prepared transaction's locks, so its record need not list them.
             Request::Holdings => Reply::Holdings(Box::default()),
             Request::DrawEarly(_) | Request::DiscardDraw => Reply::Noted,
-            Request::Rank(_) => Reply::Refused,
+            Request::Rank { .. } => Reply::Refused,
             Request::Sequence(sequence, call) => {
                 let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));
                 Reply::Dispensed(dispenser.serve(*sequence, *call, tidepool_base::Moment::ZERO))

@@ -16,18 +16,18 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Shortcut, Timestamp, TreeId};
+use tidepool_base::{Shortcut, Timestamp, TreeId, mark};
 
-use super::ranking::{Ranking, Trust};
+use super::ranking::{Ranking, RankingHabit};
 use super::{Result, Source, Transaction};
-use crate::{Dispensed, Generation, Reply, Request, SequenceCall, Values};
+use crate::{Dispensed, Draw, Generation, Reply, Request, SequenceCall, Values};
 
 /// A statement asks for as many values as it has drawn in a row, once those are this many.
 const LEAST_STREAK: u64 = 4;
 const MOST_VALUES_PER_DRAW: u64 = 8192;
 const LONGEST_EXPECTED_STREAK: u64 = 16;
 const STREAKS_PER_PERIOD: u8 = 100;
-const MOST_SEQUENCES_KNOWN: usize = 16;
+pub(super) const MOST_SEQUENCES_KNOWN: usize = 16;
 /// Any more only leave a gap if the transaction runs again.
 const MOST_RUNS_KEPT: usize = 16;
 
@@ -51,7 +51,7 @@ pub struct DrawingHabit {
     /// asked for beside the last of those ([`Request::DrawEarly`]).
     after_locks: Cell<Option<(u32, TreeId)>>,
     streaks: RefCell<SmallVec<[Streaks; 2]>>,
-    pub(super) trust: Trust,
+    pub(super) ranking: RankingHabit,
 }
 
 /// How many values of one sequence have lately been drawn in a row.
@@ -108,6 +108,8 @@ pub(super) struct Draws {
     is_early_value_stale: bool,
     /// For each sequence, what is left of the last draw, and how many were drawn in a row.
     spare: SmallVec<[(Run, u64); 1]>,
+    /// The draws that were made with a ranked one (`ranking.rs`), the next one last.
+    ahead: Vec<(TreeId, Dispensed)>,
     /// Those that have been handed to SQL since the rerun point, oldest first.
     used: SmallVec<[Run; 1]>,
 }
@@ -248,10 +250,10 @@ impl Transaction {
             ..LEAST_STREAK => 1,
             _ => streak.min(MOST_VALUES_PER_DRAW),
         };
-        let habit = self.state().attempt.draws.habit.clone();
+        let (draw, habit) = (Draw { sequence, most }, self.state().attempt.draws.habit.clone());
         let habit = habit.filter(|_| self.state().is_fit_to_rank());
         if let Some(habit) = &habit
-            && self.share_for_draw(habit, sequence, most).await?
+            && self.share_for_draw(&habit.ranking, draw).await?
         {
             // Its premises are settled.
         } else if self.state().leave_inserts_behind() || !self.state().attempt.premises.has_rows() {
@@ -266,14 +268,31 @@ impl Transaction {
         let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast() && !is_ranked;
         self.state().attempt.premises.chain.note_draw(is_last);
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
+        let dispensed @ Dispensed { generation, values, .. } =
+            self.dispense(sequence, call).await?;
+        let state = &mut *self.state();
+        match values.count {
+            0 if is_ranked => state.stop_watching(),
+            0 => {}
+            _ => state.note_drawn(draw, habit),
+        }
+        let draws = &mut state.attempt.draws;
+        draws.count -= u32::from(values.count == 0);
+        draws.spare.push((Run { sequence, generation, values }, streak));
+        Ok(dispensed)
+    }
+
+    async fn dispense(&self, sequence: TreeId, call: SequenceCall) -> Result<Dispensed> {
+        let ahead = self.usable_state()?.attempt.draws.ahead.pop_if(|it| it.0 == sequence);
+        if let Some((_, dispensed)) = ahead {
+            mark!(later_draw_was_made_ahead);
+            return Ok(dispensed);
+        }
         match self.request(Request::Sequence(sequence, call)).await? {
-            Reply::Dispensed(dispensed @ Dispensed { generation, values, .. }) => {
-                if values.count > 0 {
-                    self.state().note_drawn(habit);
-                }
-                let draws = &mut self.state().attempt.draws;
-                draws.count -= u32::from(values.count == 0);
-                draws.spare.push((Run { sequence, generation, values }, streak));
+            Reply::Dispensed(dispensed) => Ok(dispensed),
+            Reply::DispensedAhead(dispensed, mut ahead) => {
+                ahead.reverse();
+                self.state().attempt.draws.ahead = ahead;
                 Ok(dispensed)
             }
             reply => unreachable!("{reply:?} to a draw"),
@@ -293,6 +312,15 @@ impl Transaction {
 
     #[inline]
     pub(super) fn give_back_spare_values(&self) {
+        let ahead = std::mem::take(&mut self.state().attempt.draws.ahead);
+        for (sequence, Dispensed { generation, values, .. }) in ahead {
+            self.give_back(Run { sequence, generation, values });
+        }
+        self.end_streaks();
+    }
+
+    #[inline]
+    pub(super) fn end_streaks(&self) {
         let next = || self.state().attempt.draws.end_streak();
         std::iter::from_fn(next).for_each(|run| self.give_back(run));
     }
@@ -333,7 +361,7 @@ pub(super) fn may_end_streak(request: &Request) -> bool {
         | Request::ReadOwn { .. }
         | Request::Scan(_)
         | Request::DrawEarly(_)
-        | Request::Rank(_)
+        | Request::Rank { .. }
         | Request::Sequence(..) => false,
         Request::Lock { wait, .. } => *wait != crate::WaitPolicy::UnlessTaken,
         _ => true,

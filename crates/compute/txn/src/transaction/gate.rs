@@ -168,7 +168,7 @@ impl Transaction {
 
     /// Call this when the time of one of the client's statements is taken.
     pub fn start_statement(&self) {
-        self.give_back_spare_values();
+        self.end_streaks();
         let attempt = &mut self.state().attempt;
         attempt.premises.set_statement_early(attempt.is_unverified());
     }

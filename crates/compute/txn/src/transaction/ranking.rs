@@ -3,36 +3,70 @@
 //! It shares those rows in escrow instead, and the engine commits their sharers in the order of their draws ([`Request::Rank`]).
 //! That is all that the locks were for, as long as it learns nothing more.
 //!
-//! **Invariant.** From its reservations on, the attempt is unverified, and only its commit can verify it. If it first wants to read, lock, draw,
+//! **Invariant.** From its reservations on, the attempt is unverified, and only its commit can verify it. If it first wants to read, lock,
 //! take the time or answer its client, it runs again with ordinary locks. So it ranks only where others like it have lately gone
-//! straight from their draw to their commit.
+//! straight from their draws to their commit.
+//!
+//! A later sharer may draw at once, so all its draws must be made in one instant. It makes those that the others went on to make *ahead*,
+//! with the first. They are good for as long as spare values are (`draws.rs`), but also in later statements.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tidepool_base::{Shortcut, TreeId, mark, planted};
 
 use super::buffer::Slot;
-use super::draws::DrawingHabit;
+use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
 use super::settling::Sequel;
 use super::{Result, Source, State, Transaction};
-use crate::{EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy};
+use crate::{Draw, EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy};
 
-/// Goes up by one for each transaction that has gone straight from its draw to its commit, or would have.
+const TRUST_NEEDED: i16 = 4;
+const TRUST_LIMIT: i16 = 512;
+/// For a transaction that has locked its rows, and then gone on to something else.
+const COST_OF_DETOUR: i16 = 32;
+/// For one that has had to run again.
+const COST_OF_RERUN: i16 = 128;
+const MOST_LATER_DRAWS: usize = 16;
+
+/// What the transactions that begin with one statement have lately done after a draw that could be ranked.
 #[derive(Debug, Default)]
-pub(super) struct Trust(Cell<i16>);
+pub(super) struct RankingHabit {
+    /// Goes up by one for each that has made just the expected draws, and then its commit.
+    trust: Cell<i16>,
+    /// By the sequence of that draw.
+    later_draws: RefCell<BTreeMap<TreeId, Vec<Draw>>>,
+}
 
-impl Trust {
-    const NEEDED: i16 = 4;
-    const LIMIT: i16 = 512;
-    /// For one that has locked its rows, and then gone on to something else.
-    const COST_OF_DETOUR: i16 = 32;
-    /// For one that has had to run again.
-    const COST_OF_RERUN: i16 = 128;
-
-    fn add(&self, more: i16) {
-        self.0.update(|trust| (trust + more).clamp(-Trust::LIMIT, Trust::LIMIT));
+impl RankingHabit {
+    fn add_trust(&self, more: i16) {
+        self.trust.update(|trust| (trust + more).clamp(-TRUST_LIMIT, TRUST_LIMIT));
     }
+
+    fn later_draws(&self, first: TreeId) -> Vec<Draw> {
+        self.later_draws.borrow().get(&first).cloned().unwrap_or_default()
+    }
+
+    fn note_commit(&self, first: TreeId, later: Vec<Draw>) {
+        let known = &mut *self.later_draws.borrow_mut();
+        if known.get(&first).map_or(later.is_empty(), |it| *it == later) {
+            return self.add_trust(1);
+        }
+        // Those of dropped sequences go some day.
+        if known.len() >= MOST_SEQUENCES_KNOWN {
+            known.pop_first();
+        }
+        let is_new = known.insert(first, later).is_none();
+        self.add_trust(if is_new { -1 } else { -COST_OF_DETOUR });
+    }
+}
+
+/// From a draw that is ranked, or could have been, until the transaction does anything but draw.
+struct Watch {
+    habit: Rc<DrawingHabit>,
+    first: TreeId,
+    later: Vec<Draw>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -46,8 +80,7 @@ pub(super) enum Ranking {
 /// What an attempt knows of ranks even after it has dropped its premises.
 #[derive(Default)]
 pub(super) struct RankNotes {
-    /// From a draw that is ranked, or could have been, until it does anything else.
-    watched: Option<Rc<DrawingHabit>>,
+    watch: Option<Watch>,
     has_shared: bool,
 }
 
@@ -76,12 +109,23 @@ impl State {
     }
 
     /// For a draw that has brought values. `habit` is there if the attempt was fit to rank.
-    pub(super) fn note_drawn(&mut self, habit: Option<Rc<DrawingHabit>>) {
+    pub(super) fn note_drawn(&mut self, draw: Draw, habit: Option<Rc<DrawingHabit>>) {
         if self.attempt.premises.ranking == Ranking::Sharing {
             mark!(draw_is_ranked);
             self.attempt.premises.ranking = Ranking::Drawn;
         }
-        self.attempt.rank_notes.watched = habit;
+        match (&mut self.attempt.rank_notes.watch, habit) {
+            (watch, Some(habit)) => {
+                *watch = Some(Watch { habit, first: draw.sequence, later: Vec::new() })
+            }
+            (Some(watch), None) if watch.later.len() < MOST_LATER_DRAWS => watch.later.push(draw),
+            _ => self.note_detour(),
+        }
+    }
+
+    /// Its second run, if a later draw has found no stock, says nothing about its habit.
+    pub(super) fn stop_watching(&mut self) {
+        self.attempt.rank_notes.watch = None;
     }
 
     #[inline]
@@ -93,10 +137,10 @@ impl State {
 
     #[inline]
     pub(super) fn note_detour(&mut self) {
-        if let Some(habit) = self.attempt.rank_notes.watched.take() {
-            habit.trust.add(match self.attempt.premises.ranking {
-                Ranking::None => -Trust::COST_OF_DETOUR,
-                _ => -Trust::COST_OF_RERUN,
+        if let Some(Watch { habit, .. }) = self.attempt.rank_notes.watch.take() {
+            habit.ranking.add_trust(match self.attempt.premises.ranking {
+                Ranking::None => -COST_OF_DETOUR,
+                _ => -COST_OF_RERUN,
             });
         }
     }
@@ -110,18 +154,12 @@ impl State {
 }
 
 impl Transaction {
-    /// Settles the premises for a draw of `most` values, by sharing the rows. Says whether it has.
-    pub(super) async fn share_for_draw(
-        &self,
-        habit: &DrawingHabit,
-        sequence: TreeId,
-        most: u64,
-    ) -> Result<bool> {
+    /// Settles the premises for a draw by sharing the rows. Says whether it has.
+    pub(super) async fn share_for_draw(&self, habit: &RankingHabit, draw: Draw) -> Result<bool> {
         let is_pretended = Shortcut::SeemBusy.is_on() || Shortcut::SeemCrowded.is_on();
-        let is_trusted = habit.trust.0.get() >= Trust::NEEDED || is_pretended;
-        if !is_trusted
-            || self.request_raw(Request::Rank(Some((sequence, most)))).await? != Reply::Noted
-        {
+        let is_trusted = habit.trust.get() >= TRUST_NEEDED || is_pretended;
+        let rank = || Request::Rank { early: Some(draw), later: habit.later_draws(draw.sequence) };
+        if !is_trusted || self.request_raw(rank()).await? != Reply::Noted {
             return Ok(false);
         }
         let mark_sharing = |is_sharing| {
@@ -151,11 +189,16 @@ impl Transaction {
     pub(super) fn keep_to_rank(&self, request: &Request) -> Result<()> {
         let state = &mut *self.state();
         if matches!(request, Request::Commit(commit) if commit.two_phase.is_none()) {
-            state.attempt.rank_notes.watched.take().inspect(|habit| habit.trust.add(1));
+            if let Some(Watch { habit, first, later }) = state.attempt.rank_notes.watch.take() {
+                habit.ranking.note_commit(first, later);
+            }
             return Ok(());
         }
-        state.note_detour();
-        if state.attempt.premises.ranking == Ranking::Drawn {
+        let is_ranked = state.attempt.premises.ranking == Ranking::Drawn;
+        if is_ranked || !matches!(request, Request::Sequence(..)) {
+            state.note_detour();
+        }
+        if is_ranked {
             mark!(ranked_attempt_goes_on);
             return Err(*state.failure.get_or_insert(EngineError::Rerun));
         }

@@ -21,7 +21,7 @@ fn may_go_ahead(request: &Request) -> bool {
         Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_) | Request::Attach(_) => {
             true
         }
-        Request::DrawEarly(_) | Request::DiscardDraw | Request::Rank(_) => true,
+        Request::DrawEarly(_) | Request::DiscardDraw | Request::Rank { .. } => true,
         _ => false,
     }
 }

@@ -77,7 +77,7 @@ impl Waits {
             Request::Glance(_)
             | Request::DrawEarly(_)
             | Request::DiscardDraw
-            | Request::Rank(_)
+            | Request::Rank { .. }
             | Request::LeaveChains
             | Request::TableLock { .. }
             | Request::Commit(_) => false,

@@ -201,7 +201,7 @@ impl Workload {
             has_ranks: true,
             cache: 1,
             increments: "committing",
-            message_percent: random.pick(&[0, 0, 10]),
+            message_percent: random.pick(&[0, 0, 10, 100]),
             prepared_percent: self.prepared_percent.min(10),
             ..self
         }
