@@ -18,9 +18,13 @@ use tidepool_base::{Epoch, Moment, TreeId};
 
 /// As many as PostgreSQL logs ahead, and so may skip in a crash.
 const LEAST_STOCK: u64 = 32;
-const MOST_STOCK: u64 = 1 << 17;
-/// A stock that is used up sooner is followed by a larger one, and otherwise by a smaller one.
-const STOCK_LIFE: Duration = Duration::from_secs(1);
+const MOST_STOCK: u64 = 1 << 22;
+/// A sequence that takes longer to use the least stock is quiet.
+const QUIET_AFTER: Duration = Duration::from_secs(1);
+/// A busy one's stock should last so long, or for so many times as long as it takes to come. The next is asked for halfway.
+const STOCK_LIFE: Duration = Duration::from_secs(2);
+const STOCKINGS_PER_LIFE: u32 = 8;
+const LONGEST_STOCK_LIFE: Duration = Duration::from_secs(16);
 const STOCK_GROWTH: u64 = 4;
 
 /// `count` values, from `next` on.
@@ -99,6 +103,11 @@ struct Supply {
     stocks: u64,
     /// The size of the last stock, and when it came.
     last_stock: Option<(u64, Moment)>,
+    /// How many values have been drawn since.
+    used: u64,
+    /// When the next was first asked for, and how long one should last.
+    asked_at: Option<Moment>,
+    life: Duration,
     /// The value whose taker was asked to stock ahead.
     asked_with: Option<i64>,
     /// The draws that got nothing before the last stock came, and since.
@@ -154,6 +163,9 @@ impl Supply {
             stock: Values::default(),
             stocks: 0,
             last_stock: None,
+            used: 0,
+            asked_at: None,
+            life: STOCK_LIFE,
             asked_with: None,
             turned_away: [0; 2],
         }
@@ -162,19 +174,30 @@ impl Supply {
     fn draw(&mut self, most: u64, now: Moment) -> Dispensed {
         let values = self.stock.take(most);
         self.turned_away[1] += u64::from(values.count == 0);
-        let (size, stocked_at) = self.last_stock.unwrap_or((0, now));
+        self.used += values.count;
+        let size = self.last_stock.map_or(0, |(size, _)| size);
         // A busy sequence is stocked ahead, so that no one waits for the commit.
         let asks_ahead =
             size > LEAST_STOCK && self.stock.count < size / 2 && self.asked_with.is_none();
         self.asked_with = self.asked_with.or(asks_ahead.then_some(values.next));
-        let next_size =
-            if now - stocked_at < STOCK_LIFE { size * STOCK_GROWTH } else { size / STOCK_GROWTH };
-        let wanted = match values.count == 0 || asks_ahead {
+        let mut wanted = 0;
+        if values.count == 0 || asks_ahead {
+            self.asked_at.get_or_insert(now);
             // However slow the stocking is, it gets ahead of a crowd.
-            true => next_size.max(most).max(self.turned_away[0]).clamp(LEAST_STOCK, MOST_STOCK),
-            false => 0,
-        };
+            let least = most.max(self.turned_away[0]);
+            wanted = self.next_size(now).max(least).clamp(LEAST_STOCK, MOST_STOCK);
+        }
         Dispensed { generation: self.generation, values, wanted, stocks: 0 }
+    }
+
+    /// What a life takes at the pace since the last stock.
+    fn next_size(&self, now: Moment) -> u64 {
+        let Some((size, stocked_at)) = self.last_stock else { return 0 };
+        if size <= LEAST_STOCK && now - stocked_at >= QUIET_AFTER {
+            return 0;
+        }
+        let lives = self.life.div_duration_f64((now - stocked_at).max(Duration::from_micros(1)));
+        ((self.used as f64 * lives) as u64).clamp(size / STOCK_GROWTH, size * STOCK_GROWTH)
     }
 
     fn add(&mut self, values: Values, now: Moment) {
@@ -183,7 +206,10 @@ impl Supply {
         } else {
             self.stock = values;
         }
-        self.stocks += 1;
+        let took = self.asked_at.take().map_or(Duration::ZERO, |asked_at| now - asked_at);
+        self.life =
+            (took * STOCKINGS_PER_LIFE).max(self.life / 2).clamp(STOCK_LIFE, LONGEST_STOCK_LIFE);
+        (self.stocks, self.used) = (self.stocks + 1, 0);
         self.turned_away = [self.turned_away[1], 0];
         (self.last_stock, self.asked_with) = (Some((values.count, now)), None);
     }
@@ -209,8 +235,9 @@ mod tests {
     fn a_crowd_is_served_by_the_second_stock_however_long_each_takes() {
         let (mut dispenser, mut waiting, mut next) = (Dispenser::new(Epoch(1)), 30_000, 1);
         for round in 0..3 {
-            let mut serve =
-                |call| dispenser.serve(TreeId(1), call, Moment::ZERO + STOCK_LIFE * 3 * round);
+            let mut serve = |call| {
+                dispenser.serve(TreeId(1), call, Moment::ZERO + Duration::from_secs(3) * round)
+            };
             let answers = Vec::from_iter(
                 (0..waiting).map(|_| serve(Draw(1))).filter(|it| it.values.count == 0),
             );
@@ -221,6 +248,35 @@ mod tests {
             }
         }
         assert_eq!(waiting, 0);
+    }
+
+    /// Returns the last step in which a draw found no value, and the largest stock.
+    fn draw_steadily(step: Duration, values: u64, steps_to_stock: u32) -> (u32, u64) {
+        let (mut dispenser, mut order) = (Dispenser::new(Epoch(1)), None);
+        let (mut next, mut stocks, mut last_dry, mut largest) = (1, 0, 0, 0);
+        for count in 0..6000 {
+            let mut serve = |call| dispenser.serve(TreeId(1), call, Moment::ZERO + step * count);
+            let drawn = serve(Draw(values));
+            last_dry = if drawn.values.count < values { count } else { last_dry };
+            order = order.or((drawn.wanted > 0).then_some((count + steps_to_stock, drawn.wanted)));
+            if let Some((_, count)) = order.take_if(|(due, _)| *due == count) {
+                serve(Stock(drawn.generation, stocks, Values { next, step: 1, count }));
+                (next, stocks, largest) = (next + count as i64, stocks + 1, largest.max(count));
+            }
+        }
+        (last_dry, largest)
+    }
+
+    #[test]
+    fn a_busy_sequence_never_runs_dry_once_it_is_going_and_a_quiet_one_skips_little() {
+        let step = Duration::from_millis(10);
+        // From 300 values a second to 700,000, with stocks that take from 10 ms to 0.8 s.
+        for (values, steps_to_stock) in [(3, 1), (25, 80), (100, 80), (7000, 1), (7000, 20)] {
+            let (last_dry, largest) = draw_steadily(step, values, steps_to_stock);
+            assert!(last_dry < 500, "{values} in a step ran dry in step {last_dry}");
+            assert!(largest < values * 1600, "{values} in a step had a stock of {largest}");
+        }
+        assert_eq!(draw_steadily(step * 5, 1, 0).1, LEAST_STOCK);
     }
 
     #[test]
