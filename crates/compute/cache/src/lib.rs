@@ -24,6 +24,7 @@ mod escrow;
 mod eviction;
 mod execute;
 mod floor;
+mod followers;
 mod full_stores;
 mod handover;
 mod hoards;

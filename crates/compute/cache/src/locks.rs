@@ -264,6 +264,11 @@ impl LockTable {
         if want.awaits != Awaits::Sharers {
             row.make_way_for(transaction);
         }
+        if row.need_for_chain.turns_away(want) && !*wait {
+            outbox.answer(caller, Outcome::JoinChain);
+            self.settle(key, leaf, outbox);
+            return false;
+        }
         row.has_had_deleter |= want.may_take_row();
         let is_upgrade = || row.is_upgrade(transaction, want);
 

@@ -475,6 +475,8 @@ pub struct Want {
     pub is_claim: bool,
     /// A shared reservation whose holder draws an id under it. It overlaps only with its like, which the coordinator commits in order.
     pub is_ranked: bool,
+    /// It would have been, but for an [`Outcome::JoinChain`].
+    pub could_rank: bool,
     /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
     pub is_bulk: bool,
     /// The transaction that it writes intents for. Their locks are not in each other's way.
@@ -513,6 +515,7 @@ impl Want {
             is_brief: false,
             is_claim: false,
             is_ranked: false,
+            could_rank: false,
             is_bulk: false,
             principal: None,
             writer: None,
@@ -631,6 +634,8 @@ pub enum Outcome {
     Stalled,
     /// No answer yet: the row that it may wait for was written then, and may have come to its key only just before.
     Dated(Timestamp),
+    /// `Refused`, to a ranked reservation on a row that others pass along a chain.
+    JoinChain,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use tidepool_protocol::{LockMode, LockedRow, Premise};
 
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
+use crate::followers::NeedForChain;
 use crate::line::State;
 use crate::message::{Action, Interest, OfferId, Operation, Outcome, Ticket, Want};
 use crate::nomination::Nominee;
@@ -124,6 +125,7 @@ pub struct RowLocks {
     pub waiters: VecDeque<Waiter>,
     pub nominee: Option<Box<Nominee>>,
     pub chain: Chain,
+    pub need_for_chain: NeedForChain,
     /// Whether anyone has waited for the row, or followed on it, since it was last free.
     pub has_had_queue: bool,
     pub has_had_deleter: bool,

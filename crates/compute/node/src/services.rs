@@ -22,6 +22,7 @@ use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
 use crate::traffic::Traffic;
 use crate::transactions::drawn_keys::KeyHabits;
+use crate::transactions::ranking::ChainedRows;
 use crate::transport::merge::Part;
 use crate::transport::message::{Barrier, Message};
 use crate::transport::outgoing::Outgoing;
@@ -75,6 +76,7 @@ pub struct Services {
     pub metrics: Metrics,
     pub patience: Patience,
     pub crowds: Crowds,
+    pub chained_rows: ChainedRows,
     pub traffic: Traffic,
 }
 
@@ -96,6 +98,7 @@ impl Services {
             ),
             config,
             crowds: Crowds::default(),
+            chained_rows: ChainedRows::default(),
             traffic: Traffic::default(),
             patience: Patience::default(),
             me,

@@ -270,6 +270,8 @@ pub enum Reply {
     Dispensed(crate::Dispensed),
     /// With the later draws of a [`Request::Rank`], each with its sequence.
     DispensedAhead(crate::Dispensed, Vec<(TreeId, crate::Dispensed)>),
+    /// To the `Acquire` after a [`Request::Rank`]: it has taken nothing, and had better lock those rows.
+    Unranked,
     Committed,
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
     /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.

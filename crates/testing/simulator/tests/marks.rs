@@ -25,16 +25,19 @@ fn a_recall_meets_a_commit_amid_its_claims() {
 
 #[test]
 fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
-    for mark in [
+    let mut unreached = vec![
         "ranked_commit_is_held",
         "rank_is_overtaken",
-        "rank_is_overdue",
         "later_draw_was_made_ahead",
         "rank_meets_new_epoch",
         "second_run_takes_shared_rows",
-    ] {
-        assert_reached(mark, |seed| Shape::draw(seed, None).with_ranks());
-    }
+    ];
+    let reaches_the_last = |seed| {
+        let summary = run(&Shape::draw(seed, None).with_ranks(), false).unwrap();
+        unreached.retain(|mark| summary.mark(mark) == 0);
+        unreached.is_empty()
+    };
+    assert!((0..200).any(reaches_the_last), "no seed reached {unreached:?}");
 }
 
 #[test]

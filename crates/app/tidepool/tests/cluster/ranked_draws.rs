@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use tidepool_testbed::{Cluster, RawClient, rows};
+use tidepool_testbed::{Cluster, RawClient, eventually, rows};
 
 use crate::snapshots::{clients, run, value};
 use crate::{TIDEPOOL, words};
@@ -156,19 +156,24 @@ fn a_second_run_leaves_no_gap_and_keeps_its_place_in_the_queue() {
         run(&mut payer, &format!("SELECT pay(1, '{sequel}')"));
     }
     assert_eq!(value(&mut payer, &format!("SELECT max(id) - {before} FROM entries")), "4");
-    assert!(cluster.metric("tidepool_ranked_draws_total") >= 7.0);
+    assert!(cluster.metric("tidepool_ranked_draws_total") >= 4.0);
 }
 
 #[test]
-fn one_that_is_overtaken_while_it_waits_for_a_later_row_draws_again() {
+fn one_that_is_seen_to_wait_for_a_later_row_holds_its_account() {
     let cluster = bank("seem_busy=on");
     let [mut holder, mut first, mut second] = clients(&cluster);
     run(&mut holder, "BEGIN; SELECT FROM fees FOR UPDATE");
     start_paying(&mut first, "fee");
-    assert!(first.is_silent_for(A_MOMENT));
-    run(&mut second, "SELECT pay(1, '')");
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    eventually("it waits", || value(&mut second, waiting) == "1");
+    start_paying(&mut second, "");
+    assert!(second.is_silent_for(A_MOMENT));
     run(&mut holder, "COMMIT");
-    assert_eq!(first.lines().last().unwrap(), "SELECT 1");
-    assert_eq!(value(&mut first, "SELECT currval('entries_id_seq') = max(id) FROM entries"), "t");
-    assert_eq!(cluster.metric("tidepool_lost_ranks_total"), 1.0);
+    let ids = [first, second].map(|mut payer| {
+        assert_eq!(payer.lines().last().unwrap(), "SELECT 1");
+        value(&mut payer, "SELECT currval('entries_id_seq')")
+    });
+    assert_eq!(ids, ["1", "2"]);
+    assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
 }

@@ -558,6 +558,7 @@ impl Transaction {
             }
             let mut item = Item::new(row, mode, premise, false);
             item.want.is_ranked = self.ranking.covers(&item.want.premise);
+            item.want.could_rank = self.was_sent_to_chain && shard.chained_rows.has(&item.row);
             item
         };
         let items = locks.into_iter().map(item).collect();
@@ -709,6 +710,12 @@ impl Transaction {
                 acquisition.note_incumbent(index, since);
                 acquisition.items[index].is_turned_away = true;
                 acquisition.refuse();
+                State::Unasked
+            }
+            Outcome::JoinChain => {
+                shard.chained_rows.add(row);
+                self.was_sent_to_chain = true;
+                acquisition.stop.get_or_insert(Ok(Reply::Unranked));
                 State::Unasked
             }
             Outcome::Released => State::Unasked,

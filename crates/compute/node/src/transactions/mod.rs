@@ -140,6 +140,8 @@ pub struct Transaction {
     early_stamp: stamping::EarlyStamp,
     early_draw: drawing::EarlyDraw,
     ranking: ranking::Ranking,
+    /// It has been told [`Reply::Unranked`].
+    was_sent_to_chain: bool,
     drawn: Option<drawn_keys::DrawnValue>,
     phase: two_phase::Phase,
     parting: parting::Parting,
@@ -172,6 +174,7 @@ impl Transaction {
             early_stamp: Default::default(),
             early_draw: Default::default(),
             ranking: Default::default(),
+            was_sent_to_chain: false,
             drawn: None,
             phase: Default::default(),
             parting: Default::default(),

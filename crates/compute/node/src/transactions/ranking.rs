@@ -172,6 +172,39 @@ impl Ranking {
     }
 }
 
+/// The rows that have lately answered [`tidepool_cache::Outcome::JoinChain`]. To hear that costs a round trip and a value, so the next
+/// transactions don't ask. Each row has how many more of those there may be. The oldest is first.
+#[derive(Default)]
+pub struct ChainedRows(Vec<(RowKey, u8)>);
+
+impl ChainedRows {
+    const DRAWS_PER_ANSWER: u8 = 32;
+    const MOST: usize = 32;
+
+    pub fn add(&mut self, row: &RowKey) {
+        mark!(row_sends_sharer_to_its_chain);
+        self.0.retain(|(known, _)| known != row);
+        if self.0.len() == Self::MOST {
+            self.0.remove(0);
+        }
+        self.0.push((row.clone(), Self::DRAWS_PER_ANSWER));
+    }
+
+    pub fn has(&self, row: &RowKey) -> bool {
+        self.0.iter().any(|(known, _)| known == row)
+    }
+
+    /// For a transaction that would share the row. Says whether it is to follow instead.
+    fn claims(&mut self, row: &RowKey) -> bool {
+        let Some(place) = self.0.iter().position(|(known, _)| known == row) else { return false };
+        match self.0[place].1.checked_sub(1) {
+            Some(left) => self.0[place].1 = left,
+            None => _ = self.0.remove(place),
+        }
+        self.has(row)
+    }
+}
+
 fn is_shared(premise: &Premise) -> bool {
     matches!(premise, Premise::Allows { is_exclusive: false, .. })
 }
@@ -204,6 +237,13 @@ impl Transaction {
             (Ranking::None, _)
             | (Ranking::Sharing(_), Request::Sequence(_, SequenceCall::Draw(_)))
             | (Ranking::Ranked { .. }, Request::Commit(_)) => {}
+            (Ranking::Announced { .. }, Request::Acquire(locks) | Request::TryAcquire(locks))
+                if locks.iter().any(|(row, ..)| shard.chained_rows.claims(row)) =>
+            {
+                (self.ranking, self.was_sent_to_chain) = (Ranking::None, true);
+                self.reply(shard, Ok(Reply::Unranked));
+                return false;
+            }
             (
                 Ranking::Announced { early, later },
                 Request::Acquire(locks) | Request::TryAcquire(locks),

@@ -146,6 +146,31 @@ fn sharers_that_wait_stand_together_past_those_who_wait_for_a_chain() {
 }
 
 #[test]
+fn a_row_that_many_read_sends_sharers_to_its_chain_until_only_those_are_left() {
+    let cluster = &mut at_rest();
+    let follow = || {
+        let premise = Premise::successor(Some(one_more().into()), false);
+        Request::Acquire(vec![(key(ACCOUNT), LockMode::NoKeyUpdate, premise)])
+    };
+    // A row that no one holds forgets.
+    let keeper = cluster.begin(1);
+    assert!(cluster.ask(keeper, lock(ACCOUNT, LockMode::KeyShare, WaitPolicy::Wait)).is_ok());
+    for _ in 0..4 {
+        let reader = cluster.begin(2);
+        assert!(cluster.ask(reader, follow()).is_ok());
+        cluster.end(reader);
+    }
+    let is_sent_to_chain = |_: &u32| {
+        let payment = share(cluster, 3);
+        let is_sent = cluster.answer(payment) == Ok(Reply::Unranked);
+        assert!(!is_sent || cluster.ask(payment, follow()).is_ok());
+        cluster.end(payment);
+        is_sent
+    };
+    assert!((100..200).contains(&(0..1000).take_while(is_sent_to_chain).count()));
+}
+
+#[test]
 fn ranks_end_with_their_epoch() {
     for coordinator_dies in [true, false] {
         let cluster = &mut at_rest();

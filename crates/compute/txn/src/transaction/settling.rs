@@ -70,6 +70,7 @@ impl Transaction {
         let answers = match reply {
             Ok(Reply::Locked(answers)) => answers,
             Ok(Reply::Refused) => return Ok(false),
+            Ok(Reply::Unranked) => return Err(EngineError::WouldWait),
             Ok(reply) => unreachable!("{reply:?} to locks"),
             Err(EngineError::WouldWait) => {
                 let keys = self.state().buffer.slots().len();

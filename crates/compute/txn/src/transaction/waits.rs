@@ -59,7 +59,7 @@ impl Waits {
     pub fn note_request(&mut self, request: &Request) {
         self.has_asked |= !matches!(
             request,
-            Request::TableLock { .. } | Request::DrawEarly(_) | Request::Rank(_)
+            Request::TableLock { .. } | Request::DrawEarly(_) | Request::Rank { .. }
         );
         self.is_unrepeatable |= match request {
             Request::Sequence(..) => {
