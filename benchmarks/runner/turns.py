@@ -20,6 +20,7 @@ BASE, CONTROL = "base", "control"
 LEAST_ROUNDS, SETTLING_SHARE = 3, 0.25
 COSTS = {
     "nodes' CPU": ("nodes processor_seconds",),
+    "stores' CPU": ("stores user_us", "stores kernel_us"),
     "frames": ("nodes peer_sent_frames", "nodes sibling_frames"),
     "socket writes": ("nodes link_writes",),
 }

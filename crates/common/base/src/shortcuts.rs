@@ -110,6 +110,9 @@ shortcuts! {
     /// round trips of 20 ms, where it slept for a quarter of the time. Turn it on once a benchmark has shown that light clients stay
     /// quick beside a flood (journal/admitting-by-the-local-queue.md).
     LocalQueues = local_queues, OFF, Live;
+    /// The count of a write to rows that its transaction holds is sent with no proof against frozen machines. That spares an ORM's
+    /// transfer two round trips. It is off until someone other than its author has tried to break it. See `journal/clocks-that-stop.md`.
+    Receipts = receipts, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.
