@@ -92,7 +92,7 @@ impl Door {
             let membership = shared.switch.membership();
             let spared = membership.and_then(|(me, view)| thread_to_spare(me, &view));
             let best = threads.min_by_key(|(hub, inbox)| {
-                (hub.vitals.is_stuck(), Some(hub.index) == spared, inbox.load())
+                (hub.vitals.is_stuck(), tidepool_base::Shortcut::XClients.is_on() && hub.index > 2, Some(hub.index) == spared, inbox.load())
             });
             best.expect("there is a thread").1.send(arrival).await;
         }
