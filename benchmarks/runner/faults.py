@@ -26,7 +26,7 @@ Process = dict[str, Any]
 SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
 OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
-OF_NEIGHBOURS = ["login", "storm", "operator", "flood", "hog"]
+OF_NEIGHBOURS = ["login", "storm", "operator", "flood", "hog", "compete"]
 ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget", "time"]
 COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
 # What must follow these actions, as a pattern and as an example. The others take only a target.
@@ -37,6 +37,7 @@ FORMS = {
     "stutter": (rf"[\w+]+:{DUTY_CYCLE}", "node1:90/100"),
     "crashloop": (rf"[\w+]+:{DUTY_CYCLE}", "node1:500/3000"),
     "hog": (rf"cores:{DUTY_CYCLE}", "cores:20/60"),
+    "compete": (rf"cores:{DUTY_CYCLE}", "cores:2/5"),
     "login": (rf"{COUNT}(:tls)?", "5000:tls"),
     "storm": (rf"{COUNT}:{COUNT}", "2000:10"),
     "operator": (COUNT, "6"),
@@ -95,7 +96,7 @@ class Faults:
         if isinstance(trial.server, Tidepool):
             self.cluster = trial.server
             self.eras_before = self.eras() if actions else set()
-        elif actions - {*OF_NEIGHBOURS, "heal"}:
+        elif actions - {*OF_NEIGHBOURS, "heal", *["stutter"] * bool(trial.server.processes)}:
             raise BenchmarkError("these events need a cluster that the runner has started")
         for event in self.schedule:
             if event.target == "all" and event.action in ("delay", "lose"):
@@ -110,9 +111,9 @@ class Faults:
             self.links = links.Links(self.cluster, list(everyone.values()))
 
     def find(self, name: str) -> list[Process]:
-        if name in self.cluster.processes:
-            return [self.cluster.processes[name]]
-        if name not in ("coordinator", "worker", "leader", "zone"):
+        if name in self.trial.server.processes:
+            return [self.trial.server.processes[name]]
+        if name not in ("coordinator", "worker", "leader", "zone") or not isinstance(self.trial.server, Tidepool):
             raise BenchmarkError(f"there is no {name}; name a process, or coordinator, worker, leader or zone")
         status, nodes = json.loads(self.cluster.command("status", "--json")), self.cluster.having_role("node")
         coordinator = next(self.cluster.processes[it["name"]] for it in status["nodes"] if it["serves_timestamps"])
@@ -179,7 +180,8 @@ class Faults:
             "storm": ("", lambda: self.notes.append(storm(self.trial, int(target), int(event.argument)))),
             "operator": ("", lambda: self.notes.append(neighbours.time_operator(self.trial, int(target)))),
             "flood": ("", lambda: self.flood(int(target), int(event.argument))),
-            "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed)),
+            "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed, goes_first=True)),
+            "compete": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed, goes_first=False)),
             "backup": ("backup complete", lambda: self.back_up(target != "once", leaves=target == "away")),
             "follow": ("", lambda: self.notes.append(self.follow(target))),
             "add": ("stores added", self.add_stores),

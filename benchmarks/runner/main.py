@@ -29,7 +29,7 @@ def parse() -> argparse.Namespace:
         "--on",
         action="append",
         metavar="[LABEL=]SERVER",
-        help="tidepool (the release build, and the default), the path of another, postgres, postgres+STANDBYS, "
+        help="tidepool (the release build, and the default), the path of another, postgres, postgres+STANDBYS, null, "
         "or HOST:FIRST-LAST,... of one that is running; may be repeated",
     )
     add("--shape", action="append", metavar="NODES[xTHREADS]", help="of each tidepool; may be repeated (default: 3)")

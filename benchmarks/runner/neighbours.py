@@ -17,10 +17,10 @@ from .trial import Trial
 FLOOD_DATABASE = "flood"
 
 
-def hog_cores(busy: float, period: float, is_over: threading.Event) -> None:
+def hog_cores(busy: float, period: float, is_over: threading.Event, goes_first: bool) -> None:
     """Takes each core for `busy` seconds at random moments, once in a `period` on average."""
     start = multiprocessing.get_context("spawn").Process
-    hogs = [start(target=hog, args=(core, busy, period), daemon=True) for core in os.sched_getaffinity(0)]
+    hogs = [start(target=hog, args=(core, busy, period, goes_first), daemon=True) for core in os.sched_getaffinity(0)]
     for each in hogs:
         each.start()
     is_over.wait()
@@ -29,11 +29,12 @@ def hog_cores(busy: float, period: float, is_over: threading.Event) -> None:
         each.join()
 
 
-def hog(core: int, busy: float, period: float) -> None:
+def hog(core: int, busy: float, period: float, goes_first: bool) -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.sched_setaffinity(0, {core})
-    with suppress(OSError):  # as a virtual machine's host does, it takes the core whoever else wants it
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    if goes_first:  # as a virtual machine's host does, it takes the core whoever else wants it
+        with suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     parent = os.getppid()
     while os.getppid() == parent:
         time.sleep((period - busy) * random.uniform(0.5, 1.5))

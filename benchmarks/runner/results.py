@@ -9,6 +9,8 @@ from typing import Any
 from .cases import BenchmarkError
 
 SETTLING_SECONDS, LEAST_SECONDS_TO_DECAY = 5, 15
+NULL = "null"
+"""The `build` of the program that only passes messages."""
 
 
 @dataclass

@@ -16,6 +16,7 @@ from typing import Any
 
 from . import processes
 from .cases import HERE, ROOT, BenchmarkError, Case
+from .results import NULL
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 DEFAULT_PROGRAM = ROOT / "target/release/tidepool"
@@ -39,6 +40,8 @@ class Server:
     def __init__(self, label: str, endpoints: list[tuple[str, int]]) -> None:
         self.label, self.endpoints = label, endpoints
         self.login: dict[str, str] = {}
+        self.processes: dict[str, dict[str, Any]] = {}
+        """Those that events may name."""
 
     def start(self, site: Site, case: Case) -> None:
         pass
@@ -68,7 +71,6 @@ class Tidepool(Server):
         super().__init__(label, [])
         self.program, self.nodes, self.threads = program, nodes, threads
         self.login = {"PGUSER": "tidepool", "PGDATABASE": "tidepool", "PGPASSWORD": secrets.token_hex(12)}
-        self.processes: dict[str, dict[str, Any]] = {}
         self.strangers: list[tuple[str, subprocess.Popen[str]]] = []
         """Processes that `tidepool down` doesn't know of, with their roles."""
 
@@ -184,14 +186,52 @@ class Postgres(Server):
         return self.version
 
 
+class NullCluster(Server):
+    """Passes a transfer's messages and does no work. Its nodes have one thread, and `threads` only sets the rate."""
+
+    def __init__(self, label: str, nodes: int, threads: int) -> None:
+        super().__init__(label, [])
+        self.nodes, self.threads = nodes, threads
+        self.children: list[subprocess.Popen[bytes]] = []
+
+    def start(self, site: Site, case: Case) -> None:
+        if case.text("driver") != "workload":
+            raise BenchmarkError("the null program takes only the cases that are like `workload`")
+        self.program = site.folder.with_name("null")
+        processes.run(["cc", "-O2", "-o", self.program, HERE / "null/null.c", "-lm"])
+        self.endpoints = [("127.0.0.1", site.port + node) for node in range(self.nodes)]
+        nodes = ",".join(f"{host}:{port}" for host, port in self.endpoints)
+        stores = [f"127.0.0.1:{site.port + self.nodes + store}" for store in range(int(case.number("stores")))]
+        commands = {f"store{number}": ["store", address] for number, address in enumerate(stores)}
+        commands |= {f"node{node}": ["node", str(node), nodes, ",".join(stores)] for node in range(self.nodes)}
+        for name, words in commands.items():
+            self.children.append(subprocess.Popen([self.program, *words], stdout=subprocess.PIPE))
+            self.processes[name] = {"name": name, "role": words[0], "pid": self.children[-1].pid}
+        if not all(child.stdout and child.stdout.readline() for child in self.children):
+            raise BenchmarkError("the null program did not start")
+
+    def stop(self) -> None:
+        while self.children:
+            with self.children.pop() as child:
+                child.kill()
+
+    def roots(self) -> list[tuple[str, int]]:
+        return [(process["role"] + "s", process["pid"]) for process in self.processes.values()]
+
+    def build(self) -> str:
+        return NULL
+
+
 def choose(requests: list[str], shapes: list[str]) -> list[Server]:
-    """A request is `postgres`, `postgres+STANDBYS`, `HOST:FIRST-LAST,...` or a program. Any may follow `LABEL=`."""
+    """A request is `postgres`, `postgres+STANDBYS`, `null`, `HOST:FIRST-LAST,...` or a program, after any `LABEL=`."""
     servers: list[Server] = []
     for request in requests:
         label, _, what = request.rpartition("=")
         if found := re.fullmatch(r"postgres(?:\+(\d+))?", what):
             servers.append(Postgres(int(found[1] or 0)))
             servers[-1].label = label or servers[-1].label
+        elif what == NULL:
+            servers += [NullCluster(f"{label or what} {shape}", *read_shape(shape)) for shape in shapes]
         elif all(parts := [re.fullmatch(r"([^/]+):(\d+)(?:-(\d+))?", part) for part in what.split(",")]):
             ranges = ((it[1], range(int(it[2]), int(it[3] or it[2]) + 1)) for it in parts if it)
             servers.append(Server(label or what, [(host, port) for host, ports in ranges for port in ports]))

@@ -22,16 +22,18 @@ from .drivers.backup import Backup
 from .drivers.driver import Driver
 from .drivers.foreign import Pgledger, Sysbench, Tpcc
 from .drivers.jobs import Jobs
+from .drivers.null import Null
 from .drivers.pgbench import Pgbench
 from .drivers.queries import Queries
 from .drivers.stores import Stores
 from .drivers.workload import Workload
 from .results import Result
-from .servers import Server, Site, Tidepool
+from .servers import NullCluster, Server, Site, Tidepool
 from .trial import Trial
 
 DRIVERS: dict[str, type[Driver]] = {
-    it.__name__.lower(): it for it in (Backup, Jobs, Pgbench, Pgledger, Queries, Stores, Sysbench, Tpcc, Workload)
+    it.__name__.lower(): it
+    for it in (Backup, Jobs, Null, Pgbench, Pgledger, Queries, Stores, Sysbench, Tpcc, Workload)
 }
 FAILURES = (BenchmarkError, OSError, subprocess.TimeoutExpired)
 
@@ -48,7 +50,7 @@ def run(server: Server, cases: list[Case], options: Namespace) -> Iterator[Resul
             for case in cases:
                 print(f"{case.name} on {server.label}", flush=True)
                 watches = options.system_calls and not callgrind, options.bursts > 0
-                trial = Trial(paced(case, server), server, scratch, options.generator, options.tls, *watches, callgrind)
+                trial = Trial(fitted(case, server), server, scratch, options.generator, options.tls, *watches, callgrind)
                 result = new_result(trial, options)
                 try:
                     measure(trial, result, options, needs_load=case is cases[0])
@@ -65,11 +67,20 @@ def run(server: Server, cases: list[Case], options: Namespace) -> Iterator[Resul
                 shutil.copytree(logs, options.keep_logs / scratch.name)
 
 
+def fitted(case: Case, server: Server) -> Case:
+    case = paced(case, server)
+    if not isinstance(server, NullCluster):
+        return case
+    if not case.text("rate") or not case.number("rate"):
+        raise BenchmarkError("the null program needs a rate")
+    return replace(case, settings=case.settings | {"driver": "null", "load": [], "then": [], "beside": ""})
+
+
 def paced(case: Case, server: Server) -> Case:
     """Works out `rate` from `rate_per_thread`. A server whose threads are not named has one for each core."""
     if not case.text("rate_per_thread") or not case.number("rate_per_thread"):
         return case
-    threads = server.nodes * server.threads if isinstance(server, Tidepool) else 0
+    threads = server.nodes * server.threads if isinstance(server, Tidepool | NullCluster) else 0
     rate = round(case.number("rate_per_thread") * (threads or len(os.sched_getaffinity(0))))
     return replace(case, settings=case.settings | {"rate": rate})
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from statistics import geometric_mean, median
 
-from .results import Result, Step
+from .results import NULL, Result, Step
 
 Runs = dict[tuple[str, str], list[Result]]
 
@@ -67,6 +67,18 @@ def costs(results: list[Result]) -> str:
         middles = (median(column(run.best()) for run in runs) for column in columns.values())
         rows.append([f"`{case}`", server, *(f"{it:,.0f}" if it >= 10 else f"{it:.2g}" if it else "" for it in middles)])
     return table(["Case", "Server", *columns], rows)
+
+
+def floors(results: list[Result]) -> str:
+    """Each run's waits, and their ratio to the median of the null program's runs on as many nodes."""
+    nulls, rows = [it for it in results if it.conditions["build"] == NULL and not it.failures()], []
+    for (case, server), runs in group(it for it in results if not it.failures()).items():
+        if theirs := [it.best() for it in nulls if (it.case, it.nodes) == (case, runs[0].nodes)]:
+            rows.append([f"`{case}`", server])
+            for share in "p50", "p99":
+                floor, ours = median(it.waits_ms[share] for it in theirs), [it.best().waits_ms[share] for it in runs]
+                rows[-1].append("; ".join(f"{ms:.1f} (×{ms / floor:.2f})" for ms in ours))
+    return table(["Case", "Server", "p50 in ms (times the null program's)", "p99"], rows)
 
 
 def turns(results: list[Result]) -> str:
@@ -147,4 +159,5 @@ def verdict(results: list[Result]) -> str:
 
 
 def summary(results: list[Result]) -> str:
-    return "\n\n".join(filter(None, (part(results) for part in (costs, rates, turns, jobs, statements, verdict))))
+    parts = costs, rates, floors, turns, jobs, statements, verdict
+    return "\n\n".join(filter(None, (part(results) for part in parts)))
