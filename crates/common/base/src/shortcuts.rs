@@ -102,6 +102,8 @@ shortcuts! {
     LocalLocks = local_locks, ON, Live;
     /// A busy shard with few commits sends them to the sequencer's log.
     SharedLog = shared_log, ON, Live;
+    /// It does not if a round trip to the sequencer takes over a millisecond.
+    DearHops = dear_hops, ON, Live;
     /// With `--relay auto`, crowded nodes on one machine write by way of a relay.
     Relay = relay, ON, Live;
     /// Threads that are short of cores rest between rounds, and write less often.
