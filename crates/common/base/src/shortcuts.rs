@@ -135,6 +135,8 @@ shortcuts! {
     XLinks = x_links, OFF, Live;
     /// Experiment.
     XClients = x_clients, OFF, Live;
+    /// Experiment.
+    XSpare = x_spare, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.
