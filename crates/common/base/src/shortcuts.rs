@@ -115,28 +115,6 @@ shortcuts! {
     /// The count of a write to rows that its transaction holds is sent with no proof against frozen machines. That spares an ORM's
     /// transfer two round trips. It is off until someone other than its author has tried to break it. See `journal/clocks-that-stop.md`.
     Receipts = receipts, OFF, Live;
-    /// Experiment.
-    XLog1 = x_log1, OFF, Live;
-    /// Experiment.
-    XLog2 = x_log2, OFF, Live;
-    /// Experiment.
-    XPack = x_pack, OFF, Live;
-    /// Experiment.
-    XTight = x_tight, OFF, Live;
-    /// Experiment.
-    XFree = x_free, OFF, Live;
-    /// Experiment.
-    XR200 = x_r200, OFF, Live;
-    /// Experiment.
-    XR500 = x_r500, OFF, Live;
-    /// Experiment.
-    XW300 = x_w300, OFF, Live;
-    /// Experiment.
-    XLinks = x_links, OFF, Live;
-    /// Experiment.
-    XClients = x_clients, OFF, Live;
-    /// Experiment.
-    XSpare = x_spare, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.

@@ -92,7 +92,7 @@ impl Door {
             let membership = shared.switch.membership();
             let spared = membership.and_then(|(me, view)| thread_to_spare(me, &view));
             let best = threads.min_by_key(|(hub, inbox)| {
-                (hub.vitals.is_stuck(), tidepool_base::Shortcut::XClients.is_on() && hub.index > 2, Some(hub.index) == spared, inbox.load())
+                (hub.vitals.is_stuck(), Some(hub.index) == spared, inbox.load())
             });
             best.expect("there is a thread").1.send(arrival).await;
         }
@@ -132,7 +132,7 @@ fn thread_to_spare(me: Incarnation, view: &View) -> Option<usize> {
     let (threads, shards) = (view.member_with(me)?.shards, view.shard_count());
     let can_afford_it =
         ENOUGH_TO_SPARE_ONE.iter().any(|least| threads >= least.0 && shards >= least.1);
-    ((can_afford_it || tidepool_base::Shortcut::XSpare.is_on()) && view.staying_shards().next() == Some(me)).then_some(0)
+    (can_afford_it && view.staying_shards().next() == Some(me)).then_some(0)
 }
 
 #[cfg(test)]

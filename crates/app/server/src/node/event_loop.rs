@@ -67,7 +67,6 @@ pub(super) async fn start(
         crate::allocator::cache_on_this_thread();
         let pace =
             Arc::new(Mutex::new(Pace::new(process.hubs.clone(), process.options.relaying())));
-        pace.lock().share = process.options.core_share;
         match paced_event_loop(pace.clone(), hub.clone()) {
             Ok(event_loop) => {
                 event_loop.block_on(run(process, hub, pace, main_loop, calls, clients, report));
@@ -123,21 +122,6 @@ async fn run(
         spawn_local(super::clearance::obtain(process.clone(), engine.clone()));
         spawn_local(super::standby::keep_reporting(process.clone(), engine.clone()));
         spawn_local(super::prepared::keep_watching(process.clone(), engine.clone()));
-    }
-    if hub.index == 0 {
-        let hub = hub.clone();
-        spawn_local(async move {
-            let outbox = &hub.shared.outbox;
-            #[allow(unsafe_code)]
-            let alarm = unsafe { tokio::io::unix::AsyncFd::register_with_interest(outbox.alarm.try_clone().unwrap(), tokio::io::Interest::READABLE) }.unwrap();
-            loop {
-                alarm.readable().await.unwrap().clear_ready();
-                if outbox.has_logs() {
-                    outbox.hold_for_logs([], false);
-                    outbox.write(tidepool_net::now());
-                }
-            }
-        });
     }
     let links = Links::start(process.clone(), hub.clone(), main_loop);
     let (same_hub, same_admission) = (hub.clone(), admission.clone());

@@ -140,7 +140,7 @@ impl Links {
             // It outlasts its incarnation, since any shard may then be looking for the stores. A
             // quorum's links have different readers, so one that is held up delays no commit.
             if let Some(local) = self.hub.shared.switch.latest_incarnation()
-                && usize::from(store.0) % if tidepool_base::Shortcut::XLinks.is_on() { 1 } else { threads } == self.hub.index
+                && usize::from(store.0) % threads == self.hub.index
             {
                 calls.insert(
                     Route::Logs { local, store },
@@ -249,8 +249,5 @@ fn shares_page_links(map: &StoreMap) -> bool {
 /// The thread that reads the links with another node. Nodes like this one are numbered a node's shards
 /// apart, so their links go to one thread after another.
 pub(super) fn reader_of(node: Incarnation, threads: usize) -> usize {
-    if tidepool_base::Shortcut::XLinks.is_on() {
-        return 0;
-    }
     node.0 as usize / threads % threads
 }

@@ -38,7 +38,6 @@ pub(super) struct Outbox {
     pub timekeeper: Mutex<()>,
     writes: AtomicU64,
     reaches_few_nodes: AtomicBool,
-    pub alarm: std::os::fd::OwnedFd,
 }
 
 struct State {
@@ -55,8 +54,6 @@ struct Spacing {
     /// When each route was last written to, or next will be.
     turns: FxHashMap<Route, Moment>,
     awaited: BTreeSet<(Moment, Route)>,
-    log_turn: Moment,
-    log_routes: SmallVec<[Route; 4]>,
 }
 
 #[derive(Clone, Default)]
@@ -87,7 +84,6 @@ impl Outbox {
             timekeeper: Mutex::new(()),
             writes: AtomicU64::new(0),
             reaches_few_nodes: AtomicBool::new(true),
-            alarm: rustix::time::timerfd_create(rustix::time::TimerfdClockId::Monotonic, rustix::time::TimerfdFlags::CLOEXEC).unwrap(),
         }
     }
 
@@ -149,27 +145,7 @@ impl Outbox {
         frames: impl IntoIterator<Item = (Route, Incarnation, Bytes)>,
         is_hurried: bool,
     ) {
-        use tidepool_base::Shortcut::*;
-        let gap = Duration::from_millis(XLog1.is_on() as u64 + 2 * XLog2.is_on() as u64);
-        let State { outlets, spacing, .. } = &mut *self.state.lock();
-        let now = tidepool_net::now();
-        if now < spacing.log_turn && !is_hurried {
-            let was_empty = spacing.log_routes.is_empty();
-            for (route, shard, frame) in frames {
-                outlets.port(route).hold((Some(shard), frame));
-                if !spacing.log_routes.contains(&route) {
-                    spacing.log_routes.push(route);
-                }
-            }
-            if was_empty && !spacing.log_routes.is_empty() {
-                let it_value = (spacing.log_turn - now).try_into().unwrap();
-                let once = rustix::time::Itimerspec { it_value, it_interval: Default::default() };
-                rustix::time::timerfd_settime(&self.alarm, rustix::time::TimerfdTimerFlags::empty(), &once).unwrap();
-            }
-            return;
-        }
-        spacing.log_turn = now + gap;
-        spacing.log_routes.drain(..).for_each(|it| outlets.note_unsent(it));
+        let outlets = &mut self.state.lock().outlets;
         frames
             .into_iter()
             .for_each(|(route, shard, frame)| outlets.hold(route, (Some(shard), frame)));
@@ -200,10 +176,6 @@ impl Outbox {
             outlets.note_unsent(route);
             self.has_store_frames.store(true, SeqCst);
         }
-    }
-
-    pub fn has_logs(&self) -> bool {
-        !self.state.lock().spacing.log_routes.is_empty()
     }
 
     /// Lets the frames for pages go whose turn has come.

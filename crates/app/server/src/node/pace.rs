@@ -62,9 +62,6 @@ pub(super) struct Pace {
     shares_machine: bool,
     is_crowded: bool,
     is_choppy: bool,
-    pub share: Option<super::CoreShare>,
-    packed: usize,
-    need: f64,
     /// Of the node, and of this thread, which is zero if it has little to gather.
     node_round: Duration,
     round: Duration,
@@ -90,9 +87,6 @@ impl Pace {
             shares_machine: relaying != Relaying::Never,
             is_crowded: false,
             is_choppy: false,
-            share: None,
-            packed: 0,
-            need: 0.0,
             node_round: Duration::ZERO,
             round: Duration::ZERO,
             round_began: now,
@@ -193,29 +187,6 @@ impl Pace {
             true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
             false => interval,
         };
-        use tidepool_base::Shortcut::*;
-        self.need += (node.ran - self.need) / 4.0;
-        let packed = match () {
-            _ if XFree.is_on() => 1000,
-            _ if XTight.is_on() => 2,
-            _ if XPack.is_on() => 3,
-            _ => 0,
-        };
-        if std::mem::replace(&mut self.packed, packed) != packed && let Some(share) = self.share {
-            match packed {
-                0 => share.enter(hub.index, self.hubs.len()),
-                1000 => super::cores::leave_share(),
-                _ => share.enter(hub.index % packed, self.hubs.len()),
-            }
-        }
-        let fixed = Duration::from_micros(200 * XR200.is_on() as u64 + 500 * XR500.is_on() as u64);
-        if !fixed.is_zero() {
-            self.round = fixed;
-            return hub.vitals.set_pace(true, if is_alone { Duration::ZERO } else { fixed / 2 });
-        }
-        if XW300.is_on() {
-            return hub.vitals.set_pace(true, Duration::from_micros(300));
-        }
         hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
         if hub.index == 0 {
             hub.shared.outbox.note_crowd(is_crowded);
