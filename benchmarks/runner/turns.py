@@ -18,6 +18,7 @@ from .trial import Trial
 
 BASE, CONTROL = "base", "control"
 LEAST_ROUNDS, SETTLING_SHARE = 3, 0.25
+WAITS = "p50", "p99"
 COSTS = {
     "nodes' CPU": ("nodes processor_seconds",),
     "stores' CPU": ("stores user_us", "stores kernel_us"),
@@ -40,7 +41,7 @@ class Turn:
         if not (count := len(logged) if waits else self.spent.get("nodes commits", 0)):
             return {"rate": 0}
         costs = {name: sum(self.spent.get(it, 0) for it in parts) / count for name, parts in COSTS.items()}
-        tail = {"p99": percentiles(logged)["p99"]} if logged else {}
+        tail = {share: ms for share, ms in percentiles(logged).items() if share in WAITS}
         return {"rate": count / (self.ended - self.began)} | tail | costs
 
 
@@ -84,7 +85,7 @@ class Turns:
         lines = []
         for name in [*self.names[2:], CONTROL]:
             parts = []
-            for figure in "rate", "p99", *COSTS:
+            for figure in "rate", *WAITS, *COSTS:
                 pairs = [(it[name][figure], it[BASE].get(figure)) for it in rounds if figure in it[name]]
                 if len(ratios := [ours / base for ours, base in pairs if base]) >= LEAST_ROUNDS:
                     low, middle, high = quantiles(ratios, method="inclusive")

@@ -1,4 +1,4 @@
-//! Trades a little waiting for a lot of CPU, when and only when CPU is short.
+//! Trades a little waiting for a lot of CPU, when CPU is short or the clients are in no haste.
 //!
 //! An event loop that wakes for every frame sends a frame for nearly every message, and each
 //! wake-up and each send costs several times what the message does. With cores to spare, that is
@@ -13,9 +13,13 @@
 //! The only thread of a node rests there with fewer clients too, while its work is *choppy*: it is busy, and yet falls
 //! asleep thousands of times a second (`journal/choppy-threads.md`).
 //!
+//! A node of several threads also rests while it is *leisurely*: it has many clients, and each is mostly silent, as a bank's
+//! pools are. Every thread would otherwise wake, with cold caches, for each message (`journal/a-banks-load.md`).
+//!
 //! All is judged for the whole node, whose threads then also gather their output for a round (`outbox.rs`).
 
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -51,6 +55,14 @@ const TO_BECOME_CHOPPY: (f64, f64, f64) = (7.5, 0.5, 2600.0);
 const TO_STAY_CHOPPY: (f64, f64, f64) = (6.5, 0.35, 1400.0);
 const LONGEST_CHOPPY_ROUND: Duration = Duration::from_micros(350);
 const CHOPPY_ROUND_PER_REQUEST: Duration = Duration::from_micros(40);
+/// A leisurely round is this share of the time between two steps of a client. So clients that send as fast as they are
+/// answered lose about as much of their rate, at worst.
+const LEISURELY_SHARE: f64 = 0.05;
+/// A shorter one is not worth its timer.
+const LEISURELY_ROUNDS: RangeInclusive<Duration> =
+    Duration::from_micros(150)..=Duration::from_micros(800);
+/// How many steps a second, on an average thread, make a node leisurely and keep it so. Fewer would seldom share a round.
+const LEISURELY_STEPS: (f64, f64) = (1500.0, 1000.0);
 
 pub(super) struct Pace {
     /// The kernel's account of this thread. Without it, the loop never rests.
@@ -62,6 +74,7 @@ pub(super) struct Pace {
     shares_machine: bool,
     is_crowded: bool,
     is_choppy: bool,
+    is_leisurely: bool,
     /// Of the node, and of this thread, which is zero if it has little to gather.
     node_round: Duration,
     round: Duration,
@@ -87,6 +100,7 @@ impl Pace {
             shares_machine: relaying != Relaying::Never,
             is_crowded: false,
             is_choppy: false,
+            is_leisurely: false,
             node_round: Duration::ZERO,
             round: Duration::ZERO,
             round_began: now,
@@ -137,12 +151,13 @@ impl Pace {
         let share =
             |after: Duration, before| after.saturating_sub(before).div_duration_f64(now - then);
         let (requests, demand) = (hub.core.lock().requests(), *hub.vitals.demand.lock());
-        let heard_from = f64::from(hub.vitals.census.take());
+        let (heard_from, steps) = hub.vitals.census.take();
         // Clients that wait to begin bring nothing to gather.
-        let clients = if demand.queued > 0 { demand.running } else { heard_from };
+        let clients = if demand.queued > 0 { demand.running } else { heard_from.into() };
         let mut own = *hub.vitals.load.lock();
         own.requests += (requests as f64 - own.requests) / 4.0;
         own.clients += (clients - own.clients) / 4.0;
+        own.steps += (f64::from(steps) / (now - then).as_secs_f64() - own.steps) / 4.0;
         (own.ran, own.waited) = (share(usage.ran, before.ran), share(usage.waited, before.waited));
         *hub.vitals.load.lock() = own;
         let node = self.hubs.iter().fold(Load::default(), |sum, it| sum + *it.vitals.load.lock());
@@ -187,7 +202,13 @@ impl Pace {
             true => interval.max(FULL_WRITE_INTERVAL.min(worthwhile)),
             false => interval,
         };
-        hub.vitals.set_pace(is_crowded || self.is_choppy, write_interval);
+        let leisure = leisurely_round(node, self.hubs.len(), self.is_leisurely)
+            .filter(|_| may_rest && Shortcut::Leisure.is_on());
+        self.is_leisurely = leisure.is_some();
+        let leisure = leisure.unwrap_or_default() * (1 + Shortcut::XLong.is_on() as u32);
+        self.round = self.round.max(leisure);
+        let gathers = is_crowded || self.is_choppy || self.is_leisurely;
+        hub.vitals.set_pace(gathers, write_interval.max(leisure / 2));
         if hub.index == 0 {
             hub.shared.outbox.note_crowd(is_crowded);
         }
@@ -203,9 +224,31 @@ impl Pace {
     }
 }
 
+fn leisurely_round(node: Load, threads: usize, was_leisurely: bool) -> Option<Duration> {
+    let least_steps = if was_leisurely { LEISURELY_STEPS.1 } else { LEISURELY_STEPS.0 };
+    if threads == 1 || node.steps < least_steps * threads as f64 {
+        return None;
+    }
+    let round = Duration::from_secs_f64(LEISURELY_SHARE * node.clients / node.steps);
+    (round >= *LEISURELY_ROUNDS.start()).then(|| round.min(*LEISURELY_ROUNDS.end()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_many_clients_that_are_mostly_silent_make_a_node_leisurely() {
+        let round = |threads, clients, steps| {
+            let load = Load { clients, steps, ..Load::default() };
+            leisurely_round(load, threads, false).map(|it| it.as_micros())
+        };
+        assert_eq!(round(8, 160.0, 16_000.0), Some(500));
+        assert_eq!(round(8, 800.0, 16_000.0), Some(800));
+        assert_eq!(round(8, 24.0, 100_000.0), None, "these wait for nothing but their answers");
+        assert_eq!(round(8, 40.0, 2000.0), None, "these seldom meet");
+        assert_eq!(round(1, 20.0, 2000.0), None);
+    }
 
     #[test]
     fn the_kernels_account_is_understood() {

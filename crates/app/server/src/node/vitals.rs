@@ -47,6 +47,8 @@ pub(super) struct Load {
     /// Requests that SQL waits for, and active clients. Both are smoothed over a few reviews.
     pub requests: f64,
     pub clients: f64,
+    /// How often in a second a client's task runs, smoothed too.
+    pub steps: f64,
     /// The shares of the time in which it ran, and waited for a core.
     pub ran: f64,
     pub waited: f64,
@@ -59,17 +61,19 @@ impl std::ops::Add for Load {
         Load {
             requests: self.requests + other.requests,
             clients: self.clients + other.clients,
+            steps: self.steps + other.steps,
             ran: self.ran + other.ran,
             waited: self.waited + other.waited,
         }
     }
 }
 
-/// Counts the clients of a thread that are active between two reviews.
+/// Counts the clients of a thread that are active between two reviews, and their steps.
 #[derive(Default)]
 pub(super) struct Census {
     reviews: AtomicU32,
     clients: AtomicU32,
+    steps: AtomicU32,
 }
 
 impl Census {
@@ -80,14 +84,16 @@ impl Census {
             if std::mem::replace(&mut counted_in, self.reviews.load(Relaxed)) != counted_in {
                 self.clients.fetch_add(1, Relaxed);
             }
+            self.steps.store(self.steps.load(Relaxed).wrapping_add(1), Relaxed);
             client.as_mut().poll(context)
         })
         .await;
     }
 
-    pub fn take(&self) -> u32 {
+    /// For the clients' own thread. Returns how many they were, and their steps.
+    pub fn take(&self) -> (u32, u32) {
         self.reviews.fetch_add(1, Relaxed);
-        self.clients.swap(0, Relaxed)
+        (self.clients.swap(0, Relaxed), self.steps.swap(0, Relaxed))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidepool_base::{Shortcut, Shortcuts};
 use tidepool_testbed::{RawClient, describe, eventually};
 use tidepool_txn::MemoryEngine;
 
@@ -48,6 +49,40 @@ fn a_begin_and_a_rollback_need_no_confirmation() {
     let (_server, mut client) = unconfirmed("");
     assert_eq!(client.query("BEGIN").lines(), ["BEGIN"]);
     assert_eq!(client.extended("ROLLBACK").sync().lines(), ["ROLLBACK"]);
+}
+
+const HOLDING: &str = "ALTER TABLE t ADD n int; INSERT INTO t VALUES (1, 0), (2, 0); COMMIT;
+    BEGIN; UPDATE t SET n = 1 WHERE id = 1; SELECT FROM t WHERE id = 1 FOR UPDATE";
+
+fn holding_a_row() -> (TestServer, RawClient) {
+    let (server, client) = unconfirmed(HOLDING);
+    let receipts = Shortcuts::DEFAULT.with(Shortcut::Receipts, true);
+    server.ask(move |_| std::mem::forget(receipts.set_for_thread()));
+    (server, client)
+}
+
+#[test]
+fn the_count_of_a_write_to_a_held_row_needs_no_confirmation() {
+    let (_server, mut client) = holding_a_row();
+    assert_eq!(client.query("UPDATE t SET n = 2 WHERE id = 1").lines(), ["UPDATE 1"]);
+    assert_eq!(client.extended("DELETE FROM t WHERE id = 1").sync().lines(), ["DELETE 1"]);
+}
+
+#[test]
+fn any_other_outcome_of_a_write_needs_one() {
+    for (request, told) in [
+        ("UPDATE t SET n = 2 WHERE id = 2 AND n::text = '0'", "FATAL 57P03"),
+        ("UPDATE t SET n = 2 WHERE id = 1 AND n = 7", "FATAL 57P03"),
+        ("UPDATE t SET n = 2 WHERE id = 1 RETURNING n", "FATAL 57P03"),
+        ("UPDATE t SET n = 1 / (n - 1) WHERE id = 1", "FATAL 57P03"),
+        ("UPDATE t SET n = 2 WHERE id = 1; COMMIT; BEGIN", "FATAL 57P03"),
+    ] {
+        let (server, mut client) = holding_a_row();
+        client.query(request).send();
+        await_answer(&server);
+        server.ask(|it| it.release_confirmations(true));
+        assert_eq!(client.lines(), [told], "{request}");
+    }
 }
 
 #[test]
