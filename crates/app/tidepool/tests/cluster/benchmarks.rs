@@ -40,6 +40,21 @@ fn a_case_runs_on_both_servers_and_its_results_are_kept() {
 }
 
 #[test]
+fn the_null_program_takes_its_turn_under_the_same_events() {
+    let ports = Ports::reserve();
+    for style in ["pipelined", "interactive"] {
+        let case = format!(
+            "many-machines style={style} accounts=1000 clients=4 rate_per_thread=50 seconds=2 warmup=1 \
+             at=0:compete:cores:1/200,0:stutter:node1:1/100"
+        );
+        let report = succeed(runner(&ports, &[&case]).args(["--on", "null"]));
+        let (_, ratios) = report.split_once("times the null program's").expect(&report);
+        let row = |server| ratios.lines().find(|it| it.contains(server)).expect(&report);
+        assert!(row("null 2x1").contains("(×1.00)") && row("ours 2x1").contains("(×"), "{report}");
+    }
+}
+
+#[test]
 fn wrong_books_fail_a_run() {
     let (ports, folder) = (Ports::reserve(), tempfile::tempdir().unwrap());
     let (theft, nothing) = (folder.path().join("theft.sql"), folder.path().join("nothing.sql"));

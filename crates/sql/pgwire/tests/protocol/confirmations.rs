@@ -56,8 +56,9 @@ const HOLDING: &str = "ALTER TABLE t ADD n int; INSERT INTO t VALUES (1, 0), (2,
 
 fn holding_a_row() -> (TestServer, RawClient) {
     let (server, client) = unconfirmed(HOLDING);
-    let receipts = Shortcuts::DEFAULT.with(Shortcut::Receipts, true);
-    server.ask(move |_| std::mem::forget(receipts.set_for_thread()));
+    server.ask(|_| {
+        std::mem::forget(Shortcuts::DEFAULT.with(Shortcut::Receipts, true).set_for_thread());
+    });
     (server, client)
 }
 
