@@ -94,6 +94,7 @@ struct Lately {
     steps: f64,
     steps_ahead: f64,
     time_ahead: Duration,
+    in_steps: Duration,
     elapsed: Duration,
     asleep: Duration,
     for_regulars: Duration,
@@ -178,9 +179,11 @@ impl State {
 }
 
 impl Lately {
-    /// How many steps wait behind others at an average moment, by Little's law.
+    /// How many steps wait at an average moment. Little's law gives that for the time in which others run. As many wait
+    /// through the rest of a round, while the thread works for its shard and for other nodes.
     fn waiting_steps(&self) -> f64 {
-        self.time_ahead.div_duration_f64(self.elapsed)
+        let awake = 1.0 - self.asleep.div_duration_f64(self.elapsed);
+        awake * self.time_ahead.div_duration_f64(self.in_steps.max(Duration::from_nanos(1)))
     }
 
     fn review(&mut self, elapsed: Duration, asleep: Duration) -> Strain {
@@ -190,6 +193,7 @@ impl Lately {
             steps: steps * 0.75,
             steps_ahead: steps_ahead * 0.75,
             time_ahead: time_ahead * 3 / 4,
+            in_steps: self.in_steps * 3 / 4,
             elapsed: elapsed * 3 / 4,
             asleep: asleep * 3 / 4,
             for_regulars: self.for_regulars * 3 / 4,
@@ -263,6 +267,7 @@ impl Seat {
             lately.steps += 1.0;
             lately.steps_ahead += f64::from(round.steps);
             lately.time_ahead += round.foreground;
+            lately.in_steps += took;
             (round.steps, round.foreground) = (round.steps + 1, round.foreground + took);
             return;
         }

@@ -215,8 +215,9 @@ fn threads_that_share_hot_rows_keep_them_busy_and_their_queues_short() {
 }
 
 /// A thread of 3,000 greedy connections, in rounds of all the steps that are ready. A transaction is four steps, with a
-/// round trip after each. Gives the share of its capacity that it used, and how long a transaction then stayed.
-fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
+/// round trip after each, and each step makes `shards_work` for the end of its round. Gives the share of its capacity that
+/// it used, and how long a transaction then stayed.
+fn use_of_a_thread(round_trip: Duration, step: Duration, shards_work: Duration) -> (f64, Duration) {
     const SECONDS: [u64; 2] = [4, 8];
     let [from, until] = SECONDS.map(|it| Moment::ZERO + Duration::from_secs(it));
     let (mut thread, mut lately) = (Thread::default(), Lately::default());
@@ -231,7 +232,7 @@ fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
                 ready.insert((thread.now, client, 4));
             }
         }
-        let start = thread.now;
+        let (start, mut left_over) = (thread.now, Duration::ZERO);
         let later = ready.split_off(&(start, usize::MAX, 0));
         for (place, (_, client, left)) in
             std::mem::replace(&mut ready, later).into_iter().enumerate()
@@ -239,7 +240,8 @@ fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
             lately.steps += 1.0;
             lately.steps_ahead += place as f64;
             lately.time_ahead += thread.now - start;
-            thread.now += step;
+            lately.in_steps += step;
+            (thread.now, left_over) = (thread.now + step, left_over + shards_work);
             if left > 1 {
                 ready.insert((
                     thread.now + round_trip.mul_f64(random.random_range(0.9..1.1)),
@@ -253,6 +255,7 @@ fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
             );
             thread.turn_over(&crowd[client..=client]);
         }
+        thread.now += left_over;
         // It sleeps for the rest of a round that is short.
         let next = thread.now.max(start + Duration::from_micros(700));
         (asleep, thread.now) = (asleep + (next - thread.now), next);
@@ -264,7 +267,7 @@ fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
             last_review = thread.now;
         }
     }
-    let work = 4 * step * stays.len() as u32;
+    let work = 4 * (step + shards_work) * stays.len() as u32;
     (work.div_duration_f64(until - from), stays.iter().sum::<Duration>() / stays.len() as u32)
 }
 
@@ -272,10 +275,11 @@ fn use_of_a_thread(round_trip: Duration, step: Duration) -> (f64, Duration) {
 fn a_thread_is_kept_full_at_long_round_trips_and_its_own_queue_short() {
     for round_trip in [200, 5_000, 20_000, 30_000].map(Duration::from_micros) {
         // The longer step is that of a thread which waits for its core half of the time.
-        for step in [25, 50].map(Duration::from_micros) {
-            let (used, stay) = use_of_a_thread(round_trip, step);
+        for times in [[25, 0], [50, 0], [25, 25], [25, 75]] {
+            let [step, shards_work] = times.map(Duration::from_micros);
+            let (used, stay) = use_of_a_thread(round_trip, step, shards_work);
             let is_short = stay < 3 * round_trip + Duration::from_millis(40);
-            assert!(used > 0.95 && is_short, "{round_trip:?}, {step:?}: {used:.2}, {stay:?}");
+            assert!(used > 0.95 && is_short, "{round_trip:?}, {times:?}: {used:.2}, {stay:?}");
         }
     }
 }
