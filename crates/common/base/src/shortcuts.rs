@@ -110,8 +110,6 @@ shortcuts! {
     Rests = rests, ON, Live;
     /// So do those of a node whose many clients are mostly silent.
     Leisure = leisure, ON, Live;
-    /// Experiment.
-    XLong = x_long, OFF, Live;
     /// Admission lowers a thread's limit only if transactions wait long at that thread itself. In a model that keeps it full at
     /// round trips of 20 ms, where it slept for a quarter of the time. Turn it on once a benchmark has shown that light clients stay
     /// quick beside a flood (journal/admitting-by-the-local-queue.md).

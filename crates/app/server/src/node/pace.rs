@@ -205,7 +205,7 @@ impl Pace {
         let leisure = leisurely_round(node, self.hubs.len(), self.is_leisurely)
             .filter(|_| may_rest && Shortcut::Leisure.is_on());
         self.is_leisurely = leisure.is_some();
-        let leisure = leisure.unwrap_or_default() * (1 + Shortcut::XLong.is_on() as u32);
+        let leisure = leisure.unwrap_or_default();
         self.round = self.round.max(leisure);
         let gathers = is_crowded || self.is_choppy || self.is_leisurely;
         hub.vitals.set_pace(gathers, write_interval.max(leisure / 2));
