@@ -129,6 +129,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [When a thread rests and relays](crowded-threads.md)
 - [What the runtime costs an interactive transfer](choppy-threads.md)
 - [Shedding overload at the door](overload.md)
+- [Nodes of several threads, at a bank's load](a-banks-load.md)
+- [A stand-in for many machines](a-stand-in-for-many-machines.md)
 - [Admitting by the local queue](admitting-by-the-local-queue.md)
 - [Pacing logins by what they take now](pacing-logins.md)
 - [The tail of payday](payday-tail.md)

@@ -46,4 +46,27 @@ The switch gained in each pair, and in the only quiet one too. There the three n
 | Off | 4,692; 10,275; 4,320 | 1,338; 19; 395 | 5,284; 3,420; 4,297 | 23%; 10%; 28% |
 | On | 3,470; 8,212; 8,143 | 4,476; 53; 130 | 9,131; 3,414; 4,336 | 37%; 14%; 14% |
 
-These figures follow the host's share, and say nothing about the switch. Light clients waited for seconds either way, which a quiet machine must confirm or refute. **The switch stays off** until the flood has run on one.
+These figures follow the host's share, and say nothing about the switch. Light clients waited for seconds either way, which a quiet machine must confirm or refute. So the switch stayed off at first.
+
+## The verdict
+
+**A fault in the measure.** Only the time in clients' steps counted as waiting, and a thread spends about as much again on its shard and on other nodes. So the queue was taken for half its length,
+and a flood's transactions stayed twice as long as intended. The model had no such work; it has now. The measure is now the queue during the steps, times the share of the time that the thread is awake.
+
+| | Off | On | The host kept |
+|---|---|---|---|
+| *Before that fix* | | | |
+| The flood on 24x1: a second | 11,582; 12,098 | 6,592; 7,647 | 0% off, **13% on** |
+| Its modest clients' p50 (p99), ms | 10.5 (84); 9.6 (128) | 25 (3,196); 18 (166) | the same |
+| A flood of 400 on 2x1, four cores: modest p50 (p99) | 36 (131); 27 (59) | 25 (45); 30 (55) | 0% |
+| Every transfer at a hot row, 600 clients on 3x1, by turns: rate | control 0.92 | 1.10 | 2% |
+| 2,000 clients on 2x1 at 15 ms, four full cores, by turns: rate | control 1.13 | 0.94 (0.72 to 1.15) | 0% |
+| [The stand-in](a-stand-in-for-many-machines.md): a second | 13,987 | 17,212 | 21%, 13% |
+| *After it* | | | |
+| A flood of 3,000 on 6x1: the others' p50 (p99) | 15 (85) | 14 (34) | 15%, 0% |
+| The flood on 24x1, by turns: rate; p99 | control 1.04; 1.13 | 1.06; 0.70 | 29% |
+| The same, in separate runs: a second; modest p50 | 4,840; 5.4 s | 5,248 and 5,314; 9.5 s | 44 to 49% |
+
+**It is on,** for its gain at long round trips, and because no flood lost by it on a quiet host. But the flood on 24x1 has still not met one with the switch on, so the old rule stays behind the switch until it has.
+
+**What every busy run shows.** A modest client that sends ten a second stops pausing once a transaction takes over 100 ms. It then counts as greedy, and waits for seconds, under either rule.

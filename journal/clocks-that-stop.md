@@ -68,3 +68,19 @@ Few clients that read from memory pay a whole round trip each, which no design c
 
 **Wrong guess.** That the simulator's stopped clocks would find a stale answer by themselves, once SQL's checks were on. In 17 seeds they found none, probably because a frozen node's clients soon wait for
 some other node. An ambush that asks for a row which the session holds finds it in about every second seed.
+
+## Receipts
+
+The wait cost `orm` on 24 nodes [7% and four frames](cost-of-0.6.md). Its two UPDATEs change rows that it holds, so they are answered from memory, and each paid a question and an echo.
+The table above says that such a count can't be told from one that rests on the cache. It can: everything from the cache comes as a reply of the engine, and the thread counts its replies.
+
+So with the switch `receipts`, output needs no proof if no reply can have reached its connection since the last proof, it holds only counts of writes above zero, and the transaction stays open.
+It then follows from the input, the table's definition and rows that a proof has covered. A frozen node may say `UPDATE 1` in a transaction that is already lost, and its COMMIT fails as before. That is all that changes.
+A count of zero still waits, since no commit need follow it. The count is the thread's, so another client's reply can only make a connection wait in vain.
+
+| `orm` on 24x1, by turns | Frames | Nodes' CPU | The host kept |
+|---|---|---|---|
+| Five rounds (the control) | 0.80 (1.04) | 0.92 (1.06) | 12% |
+| Eight rounds | 0.85 (0.96) | 0.96 (0.98) | 21% |
+
+That takes 18 frames to between 14.4 and 15.8, where 0.5 had 14.6. A third run, of which the host kept 44%, showed nothing. Reads from memory get nothing back: a row must wait for a round trip, and with few clients no traffic flows that could carry it sooner.

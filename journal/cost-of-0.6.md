@@ -29,6 +29,6 @@ The machine's cores waited for the host's for 4.3, 3.9 and 1.2 s in all during t
 
 `payday` and `other-stamps` have won back most or all of [what the earlier fixes cost them](cost-of-all-the-fixes.md).
 
-**`orm` is slower.** Each of its new runs is below each of the old ones. A transfer sends about four more frames, and takes 12% more of the nodes' CPU. We have not traced which change adds them.
+**`orm` is slower.** Each of its new runs is below each of the old ones. A transfer sends about four more frames, and takes 12% more of the nodes' CPU. They are [confirmations of its two UPDATEs](clocks-that-stop.md#receipts).
 
 A queue's taker may now take one more round trip. `outbox` doesn't show it, in its rate or in its frames.

@@ -108,8 +108,9 @@ shortcuts! {
     Relay = relay, ON, Live;
     /// Threads that are short of cores rest between rounds, and write less often.
     Rests = rests, ON, Live;
-    /// So do those of a node whose many clients are mostly silent.
-    Leisure = leisure, ON, Live;
+    /// So do those of a node whose many clients are mostly silent. At a bank's load that saves up to a quarter of its CPU. It is off
+    /// because the median wait grows by two fifths or more. Turn it on where CPU or packets are paid for (journal/a-banks-load.md).
+    Leisure = leisure, OFF, Live;
     /// Admission lowers a thread's limit only if transactions wait long at that thread itself. In a model that keeps it full at
     /// round trips of 20 ms, where it slept for a quarter of the time. Turn it on once a benchmark has shown that light clients stay
     /// quick beside a flood (journal/admitting-by-the-local-queue.md).

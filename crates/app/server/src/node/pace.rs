@@ -1,4 +1,4 @@
-//! Trades a little waiting for a lot of CPU, when CPU is short or the clients are in no haste.
+//! Trades a little waiting for a lot of CPU, when CPU is short.
 //!
 //! An event loop that wakes for every frame sends a frame for nearly every message, and each
 //! wake-up and each send costs several times what the message does. With cores to spare, that is
@@ -13,7 +13,7 @@
 //! The only thread of a node rests there with fewer clients too, while its work is *choppy*: it is busy, and yet falls
 //! asleep thousands of times a second (`journal/choppy-threads.md`).
 //!
-//! A node of several threads also rests while it is *leisurely*: it has many clients, and each is mostly silent, as a bank's
+//! If asked to, a node of several threads also rests while it is *leisurely*: it has many clients, and each is mostly silent, as a bank's
 //! pools are. Every thread would otherwise wake, with cold caches, for each message (`journal/a-banks-load.md`).
 //!
 //! All is judged for the whole node, whose threads then also gather their output for a round (`outbox.rs`).

@@ -52,7 +52,7 @@ fn a_begin_and_a_rollback_need_no_confirmation() {
 }
 
 const HOLDING: &str = "ALTER TABLE t ADD n int; INSERT INTO t VALUES (1, 0), (2, 0); COMMIT;
-    BEGIN; UPDATE t SET n = 1 WHERE id = 1; SELECT FROM t WHERE id = 1 FOR UPDATE";
+    BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE; UPDATE t SET n = 1 WHERE id = 1";
 
 fn holding_a_row() -> (TestServer, RawClient) {
     let (server, client) = unconfirmed(HOLDING);
@@ -66,7 +66,7 @@ fn holding_a_row() -> (TestServer, RawClient) {
 fn the_count_of_a_write_to_a_held_row_needs_no_confirmation() {
     let (_server, mut client) = holding_a_row();
     assert_eq!(client.query("UPDATE t SET n = 2 WHERE id = 1").lines(), ["UPDATE 1"]);
-    assert_eq!(client.extended("DELETE FROM t WHERE id = 1").sync().lines(), ["DELETE 1"]);
+    assert_eq!(client.extended("UPDATE t SET n = 1 WHERE id = 1").sync().lines(), ["UPDATE 1"]);
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn any_other_outcome_of_a_write_needs_one() {
         ("UPDATE t SET n = 2 WHERE id = 1 AND n = 7", "FATAL 57P03"),
         ("UPDATE t SET n = 2 WHERE id = 1 RETURNING n", "FATAL 57P03"),
         ("UPDATE t SET n = 1 / (n - 1) WHERE id = 1", "FATAL 57P03"),
-        ("UPDATE t SET n = 2 WHERE id = 1; COMMIT; BEGIN", "FATAL 57P03"),
+        ("UPDATE t SET n = 2 WHERE id = 1; COMMIT; BEGIN", "FATAL 08007"),
     ] {
         let (server, mut client) = holding_a_row();
         client.query(request).send();
