@@ -111,10 +111,8 @@ shortcuts! {
     /// So do those of a node whose many clients are mostly silent. At a bank's load that saves up to a quarter of its CPU. It is off
     /// because the median wait grows by two fifths or more. Turn it on where CPU or packets are paid for (journal/a-banks-load.md).
     Leisure = leisure, OFF, Live;
-    /// Admission lowers a thread's limit only if transactions wait long at that thread itself. In a model that keeps it full at
-    /// round trips of 20 ms, where it slept for a quarter of the time. Turn it on once a benchmark has shown that light clients stay
-    /// quick beside a flood (journal/admitting-by-the-local-queue.md).
-    LocalQueues = local_queues, OFF, Live;
+    /// Admission lowers a thread's limit only if transactions wait long at that thread itself.
+    LocalQueues = local_queues, ON, Live;
     /// The count of a write to rows that its transaction holds is sent with no proof against frozen machines. That spares an ORM's
     /// transfer two round trips. It is off until someone other than its author has tried to break it. See `journal/clocks-that-stop.md`.
     Receipts = receipts, OFF, Live;
