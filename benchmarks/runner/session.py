@@ -32,8 +32,7 @@ from .servers import NullCluster, Server, Site, Tidepool
 from .trial import Trial
 
 DRIVERS: dict[str, type[Driver]] = {
-    it.__name__.lower(): it
-    for it in (Backup, Jobs, Null, Pgbench, Pgledger, Queries, Stores, Sysbench, Tpcc, Workload)
+    it.__name__.lower(): it for it in (Backup, Jobs, Null, Pgbench, Pgledger, Queries, Stores, Sysbench, Tpcc, Workload)
 }
 FAILURES = (BenchmarkError, OSError, subprocess.TimeoutExpired)
 
@@ -50,7 +49,9 @@ def run(server: Server, cases: list[Case], options: Namespace) -> Iterator[Resul
             for case in cases:
                 print(f"{case.name} on {server.label}", flush=True)
                 watches = options.system_calls and not callgrind, options.bursts > 0
-                trial = Trial(fitted(case, server), server, scratch, options.generator, options.tls, *watches, callgrind)
+                trial = Trial(
+                    fitted(case, server), server, scratch, options.generator, options.tls, *watches, callgrind
+                )
                 result = new_result(trial, options)
                 try:
                     measure(trial, result, options, needs_load=case is cases[0])

@@ -103,11 +103,29 @@ impl Traffic {
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.
     pub fn favours_sharing_a_log(&self) -> bool {
-        self.is_thin_and_busy() && !self.is_sequencer_far && !self.some_log_is_long && Shortcut::SharedLog.is_on()
+        self.is_thin_and_busy()
+            && !self.is_sequencer_far
+            && !self.some_log_is_long
+            && Shortcut::SharedLog.is_on()
     }
 
     /// Whether it has so much to send that frames are worth saving, and yet so little that each message is a frame.
     pub fn is_thin_and_busy(&self) -> bool {
         self.is_busy && self.is_thin
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_near_sequencer_gets_a_thin_shards_commits() {
+        let shares_at = |micros| {
+            let mut traffic = Traffic { is_busy: true, is_thin: true, ..Traffic::default() };
+            traffic.note_sequencer(|| Duration::from_micros(micros));
+            traffic.favours_sharing_a_log()
+        };
+        assert_eq!([0, 300, 4000].map(shares_at), [true, true, false]);
     }
 }

@@ -32,7 +32,8 @@ impl Confirmation {
     /// For a client whose first packet has been read.
     pub fn new(engine: Rc<dyn Engine>) -> Confirmation {
         let (unconfirmed, is_answered, replies, has_advisory_locks) = Default::default();
-        let confirmation = Confirmation { engine, unconfirmed, is_answered, replies, has_advisory_locks };
+        let confirmation =
+            Confirmation { engine, unconfirmed, is_answered, replies, has_advisory_locks };
         confirmation.note_input();
         confirmation
     }

@@ -228,7 +228,8 @@ impl Switch {
     /// The least that a round trip to that shard takes. It is zero for a sibling.
     pub(crate) fn wire_time(&self, shard: Incarnation) -> Duration {
         let membership = self.membership.read();
-        let peer = membership.view.member_with(shard).and_then(|it| membership.peer(it.incarnation));
+        let peer =
+            membership.view.member_with(shard).and_then(|it| membership.peer(it.incarnation));
         peer.map_or(Duration::ZERO, |it| it.channel.lock().wire_time())
     }
 
