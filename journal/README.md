@@ -236,6 +236,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Keeping commits for a backup that is away](the-spool.md)
 - [Swapping two sites' roles](switchover.md)
 - [Three contracts in place of one format](three-contracts.md)
+- [Rolling out another build](rollout.md)
 - [Doubts that are not settled](doubts.md)
 - [No premise after a wait](no-premise-after-a-wait.md)
 - [A shortcut says what it does](duties-of-writes.md)

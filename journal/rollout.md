@@ -1,0 +1,31 @@
+# Rolling out another build
+
+**The problem.** With [all members of one build](three-contracts.md), nodes can't be replaced in turn. Stopping them all by hand costs seconds, and leaves commits in doubt.
+
+## Who starts the new program
+
+| Option | |
+|---|---|
+| New nodes stand by beside the old, and take their ports | The shortest pause, and idle connections could still be answered. But it needs memory for both, a second set of ports, and a unit whose main process changes. Weighed on paper. |
+| The process exits, and whoever started it starts it again | systemd waits a second, a local cluster has no supervisor, and clients are refused meanwhile. |
+| **The process runs the new program in its own place** | Its id, command line and unit stay. The SQL socket passes as standard input, so clients wait in its queue. The kernel first frees the old cache, which lengthens the pause for a large one. |
+
+No message names a file, or the cluster's secret would let its holder run any program. A process looks in two places of its own, and asks each candidate for its build.
+
+## The steps
+
+1. The command asks every process whether it has the program, and restarts the stores in turn.
+2. Nodes write their pages within half a second, until the logs stop shrinking.
+3. One command of the control plane names the successor. From here on the command is not needed.
+4. Each node closes its door, drains, and says that it is quiet. The leader then dismisses all at once. If each left when it was ready, the others' last commits would wait for its recovery.
+5. The leader waits up to 200 ms for as many applicants as it dismissed, since each later one would start the recovery again.
+
+A cluster without members asks for no build. Otherwise a successor that can't start would turn every earlier node into itself, for ever.
+
+**Wrong guess.** That idle connections could be closed at once, to save the 250 ms for which a drain lets them linger. Every client of the load then counted its next transfer as unknown: a driver that may yet tidy up after
+its last commit must be told 08007, and only a refusal that answers a request can say 57P03. So the linger stays, and a connection that is silent for longer still gets 08007.
+
+## What is left
+
+- The caches start empty. Passing on the list of hot pages would shorten the time until the rate is back.
+- A backup's process and a standby's go on as the old build until they are restarted.
