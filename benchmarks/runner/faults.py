@@ -96,6 +96,7 @@ class Faults:
         if isinstance(trial.server, Tidepool):
             self.cluster = trial.server
             self.eras_before = self.eras() if actions else set()
+            self.closures_before = self.closures() if actions else {}
         elif actions - {*OF_NEIGHBOURS, "heal", *["stutter"] * bool(trial.server.processes)}:
             raise BenchmarkError("these events need a cluster that the runner has started")
         for event in self.schedule:
@@ -133,6 +134,24 @@ class Faults:
         logs = (processes.read(store["log"]) for store in self.cluster.having_role("store"))
         return {era for log in logs for era in re.findall(r"new epoch.* era=(\d+)", log)}
 
+    def closures(self) -> dict[tuple[int, str], float]:
+        """For each epoch and node, the milliseconds for which it was closed."""
+        opening = re.compile(r"epoch=(\d+) step=Open closed_for=([\d.]+)(\S+)")
+        units = {"ns": 1e-6, "µs": 1e-3, "ms": 1, "s": 1e3}
+        return {
+            (int(epoch), node["name"]): float(time) * units[unit]
+            for node in self.cluster.having_role("node")
+            for epoch, time, unit in opening.findall(processes.read(node["log"]))
+        }
+
+    def describe_closures(self) -> str:
+        harmed = {victim["name"] for victims in self.victims.values() for victim in victims}
+        longest: dict[int, float] = {}
+        for (epoch, name), millis in sorted(self.closures().items() - self.closures_before.items()):
+            if name not in harmed:
+                longest[epoch] = max(millis, longest.get(epoch, 0))
+        return ", ".join(f"{millis:.1f}" for millis in longest.values())
+
     def start(self, meter: Meter) -> None:
         def follow() -> None:
             try:
@@ -156,6 +175,8 @@ class Faults:
             backup.wait()
         if self.schedule and isinstance(self.trial.server, Tidepool):
             self.notes.append(f"evictions {len(self.eras() - self.eras_before)}")
+            if closures := self.describe_closures():
+                self.notes.append(f"epochs closed the unharmed nodes for {closures} ms")
 
     def in_background(self, what: str, work: Callable[[], object]) -> None:
         def timed() -> None:
