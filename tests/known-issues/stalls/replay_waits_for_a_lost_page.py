@@ -1,15 +1,14 @@
-"""A page is damaged on all three stores while a node has it cached, and takes one more commit. After that node's death
-no table is served any more.
+"""A page is damaged on all three stores while a node has it cached, and takes commits up to that node's death. The other
+nodes then serve no table, until they have all been restarted.
 
-Cause: the commit is only in a log, and `Replay::finish` (crates/compute/node/src/recovery/replay.rs) waits for every
-install. A fix needs another place than the logs for writes whose page can't be had.
+Cause: the commits above the watermark are installed before anyone opens, since a cached page may lack them
+(crates/compute/node/src/recovery/replay.rs). A fix must find out that no cached page has the keys of one that waits.
 
 Should: only the statements fail that need the page.
 """
 
 import os
-import subprocess
-import time
+import signal
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,28 +38,27 @@ def damage(cluster: Cluster) -> None:
 
 def serves_another_table(cluster: Cluster) -> bool:
     with suppress(Lost, SqlError):
-        return bool(cluster.connect(timeout=5).ok("table other"))
+        return bool(cluster.connect(0, timeout=5).ok("table other"))
     return False
 
 
 def run(is_damaged: bool) -> None:
-    with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
+    with Cluster(nodes=2, flags=["--threads", 1, "--placement", "pages"]) as cluster:
         cluster.connect().ok(
             f"""create table other (id int); insert into other values (1);
             create table slips (id int primary key, scan bytea); insert into slips values (1, '\\x{MARK.hex()}')"""
         )
         cluster.cli("down", check=True)
         cluster.up()
-        client = cluster.connect()
-        client.ok("table slips")
-        time.sleep(2)
+        cluster.connect(0).ok("insert into other values (2)")
+        client = cluster.connect(1)
+        client.ok("insert into slips values (2)")
         if is_damaged:
             damage(cluster)
-        client.ok("insert into slips values (2)")
-        cluster.kill("node0")
-        with suppress(subprocess.TimeoutExpired):
-            cluster.up(check=False, timeout=10)
-        expect(wait(lambda: serves_another_table(cluster), 30), "no table is served, 30 s after the node's restart")
+        pid = cluster.processes()["node1"]["pid"]
+        client.ok("insert into slips values (3)")
+        os.kill(pid, signal.SIGKILL)
+        expect(wait(lambda: serves_another_table(cluster), 30), "no table is served, 30 s after the node's death")
 
 
 def damaged() -> None:

@@ -136,15 +136,13 @@ shortcuts! {
     SteadyBatches = steady_batches, ON, Live;
     /// The empty leaves of a busy tail stay for as long as rows move towards them.
     PatientTails = patient_tails, ON, Live;
-    /// A recovery opens before it has read the lost pages, and keeps the outlines. With history beyond the caches that saves
-    /// seconds. It is off until someone other than its author has tried to break it. See `journal/lazy-replay.md`.
-    LazyReplay = lazy_replay, OFF, Live;
+    /// A recovery opens before it has read the lost pages, and keeps the outlines.
+    LazyReplay = lazy_replay, ON, Live;
     /// `--paired`, `tidepool step-down` and `lost-commits`: two sites swap roles in seconds, with no loss and no copy.
     /// It is off until someone other than its author has tried to break it. See `journal/switchover.md`.
     Switchover = switchover, OFF, AtStart;
-    /// Pages are listed for their new homes after an epoch has opened. With large caches that saves up to a second. It is off
-    /// until someone other than its author has tried to break it. See `journal/cheap-epochs.md`.
-    OpenListing = open_listing, OFF, Live;
+    /// Pages are listed for their new homes after an epoch has opened, and a demotion waits for the slow node.
+    OpenListing = open_listing, ON, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

@@ -76,6 +76,20 @@ fn an_epoch_meets_a_move_and_a_round_a_demoted_node() {
 }
 
 #[test]
+fn pending_writes_meet_evictions_and_lists_meet_epochs() {
+    for mark in [
+        "loaded_leaf_takes_pending_writes",
+        "pending_write_meets_eviction",
+        "pending_writes_fall_due",
+        "outline_meets_eviction",
+        "home_searches_for_page",
+        "listing_meets_epoch",
+    ] {
+        assert_reached(mark, |seed| Shape::draw(seed, None));
+    }
+}
+
+#[test]
 fn a_lock_under_a_copy_meets_a_writer() {
     assert_reached("local_lock_is_surrendered", |seed| Shape::draw(seed, None));
 }

@@ -54,7 +54,7 @@ fn a_leaf_that_is_never_read_still_splits() {
 }
 
 #[test]
-fn hollow_pages_outlive_a_change_of_members_and_outlines_do_not() {
+fn hollow_pages_outlive_a_change_of_members_and_outlines_do_not_outlive_their_home() {
     for dead in [&[][..], &[1], &[2], &[1, 2]] {
         let mut cluster = large_index();
         (0..2).for_each(|offset| insert_all_over(&mut cluster, offset));

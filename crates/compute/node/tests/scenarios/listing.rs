@@ -3,16 +3,11 @@
 use std::collections::HashSet;
 
 use tidepool_base::control::Duty;
-use tidepool_base::shortcuts::{Shortcut, Shortcuts, ThreadShortcuts};
 use tidepool_base::switches::{Marks, Planted};
 
 use crate::cluster::{Cluster, delete, put};
 
 const ROWS: u32 = 3000;
-
-fn openly() -> ThreadShortcuts {
-    Shortcuts::current().with(Shortcut::OpenListing, true).set_for_thread()
-}
 
 /// The last node is home to some 300 leaves, and each step of a sweep looks at one.
 fn start(cache_bytes: usize) -> Cluster {
@@ -36,7 +31,6 @@ fn await_opening(cluster: &mut Cluster) {
 
 #[test]
 fn a_home_asks_the_owner_of_a_page_that_has_yet_to_be_listed() {
-    let _openly = openly();
     let (marks, mut cluster) = (Marks::start(), start(1 << 30));
     let reads = cluster.count(|it| it.cache.store_reads);
     cluster.commit(1, [put(0, 1)]);
@@ -49,7 +43,6 @@ fn a_home_asks_the_owner_of_a_page_that_has_yet_to_be_listed() {
 
 #[test]
 fn the_others_work_on_until_a_demoted_node_has_entered_the_epoch() {
-    let _openly = openly();
     let mut cluster = start(1 << 30);
     cluster.slow_link = Some((2, 1));
     cluster.deaf.push(3);
@@ -62,7 +55,6 @@ fn the_others_work_on_until_a_demoted_node_has_entered_the_epoch() {
 /// Node 2 has changed the leaves meanwhile, so node 3's outlines name versions that are gone.
 #[test]
 fn a_home_that_gets_its_pages_back_at_once_trusts_no_old_outline() {
-    let _openly = openly();
     let story = || {
         let mut cluster = start(100 << 10);
         let write_all_over = |cluster: &mut Cluster, value| {
@@ -92,7 +84,6 @@ fn a_home_that_gets_its_pages_back_at_once_trusts_no_old_outline() {
 
 #[test]
 fn a_leaf_that_is_retired_during_the_list_is_listed_too() {
-    let _openly = openly();
     let has_one_owner_each = |steps| {
         let mut cluster = start(1 << 30);
         cluster.scan(2);
