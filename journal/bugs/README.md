@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 918: 889 fixed, 9 refused, 7 left, 13 no bug.
+Of 919: 890 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -746,6 +746,7 @@ Of 918: 889 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A paused machine served old reads though its time of day had been set right](lease-ignored-the-time-of-day.md) | fixed |
 | wrong | [An unknown outcome left a session half changed](unknown-outcome-left-the-session-half-changed.md) | fixed |
 | stop | [Advisory locks used up a node's descriptors](advisory-locks-used-up-descriptors.md) | fixed |
+| stop | [A death just after a large UPDATE kept every table waiting](death-after-large-writes.md) | fixed |
 | stop | [Evictions in a row replayed ever more, until nothing committed](evictions-in-a-row-replayed-ever-more.md) | fixed |
 | stop | [A command waited for ever if the first lookup of a name never ended](first-lookup-had-no-limit.md) | fixed |
 | stop | [A forwarded commit waited without bound](forwarded-commit-waits-without-bound.md) | fixed |

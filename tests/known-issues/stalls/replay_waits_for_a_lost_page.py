@@ -1,5 +1,5 @@
-"""A page is damaged on all three stores while a node has it cached, and takes commits up to that node's death. The other
-nodes then serve no table, until they have all been restarted.
+"""A page is damaged on all three stores while a node has it cached, and takes commits up to that node's death.
+The other nodes then serve no table, until they have all been restarted.
 
 Cause: the commits above the watermark are installed before anyone opens, since a cached page may lack them
 (crates/compute/node/src/recovery/replay.rs). A fix must find out that no cached page has the keys of one that waits.
