@@ -70,6 +70,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "An archive has a gap, and nothing newer can be restored from it."}
 
+      - alert: TidepoolSiteClosed
+        expr: max(tidepool_site_closed) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: A paired site that is no standby takes no writes.}
+
       - alert: TidepoolStandbyBehind
         expr: time() - max(tidepool_standby_timestamp_seconds > 0) > 60
         for: 5m

@@ -19,6 +19,10 @@ All but the chosen ones were weighed on paper.
 **Wrong guesses.** That a closing site could carry the standby's mark as it is. A recovery in that time would not give prepared transactions their locks again, while old sessions still wrote. So the mark has a second form.
 And that the takeover should come after the cursor was made, with the cursor's start as its end. Against a live first site it would then rarely get the next number.
 
+
+Under DDL and large transactions, a site that had just stepped down was sometimes over 10 s behind. The first guess was that its two processes both applied, and locked ahead of each other. One now waits as a spare, but the lag stayed.
+The nodes' logs showed the cause: they joined again twice, once above their own numbers and once above the other site's, and paused as after repeated evictions. They now pass both at once, and joining on request counts as no failure.
+
 ## What it costs
 
 Two sites of two nodes, with assertions on, on four cores of a crowded machine, through an S3 server: writes paused for 1.0, 1.2, 1.5 and 1.2 s, from the last acknowledgment at one site to the first at the other.

@@ -215,6 +215,12 @@ impl Supervisor {
         self.pass_lease_events();
     }
 
+    /// [`Self::surrender`] at a tool's request, which no pause follows.
+    pub fn start_over(&mut self, now: Moment) {
+        self.lease.start_over(now);
+        self.pass_lease_events();
+    }
+
     /// In a rollout. It keeps its pages for the other members' last transactions, until all are evicted together.
     pub fn fall_quiet(&mut self, now: Moment) {
         self.lease.fall_quiet(now);

@@ -269,6 +269,12 @@ impl LeaseClient {
         self.surrender(now);
     }
 
+    /// [`Self::surrender`], because a tool needs a higher number. That is no fault either, so the node applies again at once.
+    pub fn start_over(&mut self, now: Moment) {
+        self.backoff = Duration::ZERO;
+        self.surrender_for_space(now);
+    }
+
     /// In a rollout: the node has no transactions left, so the leader need not wait for it.
     pub fn fall_quiet(&mut self, now: Moment) {
         if let Phase::Member(me) = &mut self.phase {

@@ -141,8 +141,8 @@ pub(super) async fn perform(
         Task::StartOver => {
             let outcome = tasks.with_live(|_, _| ());
             if outcome.is_ok() {
-                tracing::warn!("joining again under a new number, for a restore");
-                tasks.process.supervisor.lock().surrender(tidepool_net::now());
+                tracing::warn!("joining again under a new number, for a restore or a standby");
+                tasks.process.supervisor.lock().start_over(tidepool_net::now());
             }
             reply(link, outcome).await;
         }

@@ -354,6 +354,7 @@ fn after_a_full_stop_a_paired_site_opens_once_it_has_seen_the_place() {
         assert_eq!(pair.refusal(0, "DELETE FROM total"), "25006");
     };
     power_cut();
+    assert!(first.metric("tidepool_site_closed") > 0.0);
     assert!(fail(&mut pair.command(0, "promote")).contains("may have taken over"));
     succeed(&mut pair.command(0, "promote --from"));
     eventually("it is open", || takes_writes(first));
@@ -470,4 +471,20 @@ fn slots_come_along_and_their_consumers_miss_nothing() {
 
     succeed(&mut pair.command(1 - site, "promote --accept-loss --from"));
     assert!(pair.run(1 - site, "TABLE pg_replication_slots").is_empty());
+}
+
+#[test]
+fn a_site_that_has_stored_no_segment_in_its_term_lists_all_its_commits() {
+    let pair = Pair::small();
+    let [backup, standby] = pair.tools();
+    succeed(&mut pair.command(0, "step-down"));
+    drop((backup, standby));
+    succeed(&mut pair.command(0, "promote --from"));
+    pair.run(0, "INSERT INTO payments VALUES (1)");
+    succeed(&mut pair.command(1, "promote --accept-loss --from"));
+    let _backup = pair.tool(0);
+    assert_eq!(
+        Vec::from_iter(lost_commits(&pair).iter().map(|it| it["key"].clone())),
+        [json!({"id": "1"})]
+    );
 }

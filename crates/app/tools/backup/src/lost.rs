@@ -34,6 +34,9 @@ pub async fn lost_commits(
         return Err(Error::NotDeposed);
     };
     let tag = Origin::of(&series).and_then(|it| it.tag).ok_or(Error::NotKept)?.0;
+    // If it stored no segment after its own takeover, its cursor starts later than the series ends.
+    let spool = target.patience.persist(async || Ok(target.operator.spool().await?)).await?;
+    let after = after.max(spool.cursors.get(&tag).ok_or(Error::NotKept)?.stored);
     let (end, names) = (target.snapshot().await?, Names::read(target).await?);
     let (mut outcomes, mut sightings) = (Outcomes::default(), Vec::new());
     for_each_batch(target, tag, after, end, |mut writes| {

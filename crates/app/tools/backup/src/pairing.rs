@@ -4,7 +4,7 @@
 //! [`Claim`], and has applied the series up to a [`Event::Takeover`] of its own. Neither file can be created twice.
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{ClusterId, Shortcut, Timestamp};
+use tidepool_base::{ClusterId, Incarnation, Shortcut, Timestamp};
 use tidepool_catalog::pairing_row;
 
 use crate::Error;
@@ -55,6 +55,8 @@ pub(crate) struct Claim {
 pub(crate) struct Report {
     pub series: String,
     pub through: Timestamp,
+    /// Of its own shards.
+    pub newest_incarnation: Incarnation,
 }
 
 pub(crate) fn expect_switch() -> Result<(), Error> {

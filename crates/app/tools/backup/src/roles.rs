@@ -7,10 +7,11 @@ use tidepool_base::{Change, Incarnation};
 use tidepool_catalog::standby_mark;
 use tidepool_server::Milestone;
 use tidepool_txn::closed_mark;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, RETRY_PAUSE};
 use crate::pairing::{Claim, Pairing, Report};
+use crate::shipping::{BEAT_INTERVAL, SILENCE};
 use crate::target::{Position, Stage, State, Target};
 use crate::{BackupOptions, Error, StandbyOptions, standby, stepping_down, take};
 
@@ -19,6 +20,12 @@ pub(crate) const POLL: Duration = Duration::from_millis(50);
 const INCARNATION_MARGIN: u32 = 256;
 /// Lets `step-down` see its outcome before the nodes join again.
 const PAUSE_AFTER_HANDOVER: Duration = Duration::from_millis(500);
+
+/// Has the [`Beat`] of the process that applies.
+pub(crate) const APPLIER_KEY: &[u8] = b"applier";
+
+/// A process's random name, and a count of its signs of life.
+type Beat = (u64, u64);
 
 pub enum News<'a> {
     /// A base is complete.
@@ -51,7 +58,7 @@ impl Site<'_> {
                 },
             };
             match outcome {
-                Err(Error::Promoted | Error::IsCopying) => sleep(POLL).await,
+                Err(Error::Promoted | Error::IsCopying | Error::Replaced) => sleep(POLL).await,
                 Err(error) if error.may_pass() => {
                     tracing::error!(%error, "cannot go on with the archive; trying again");
                     sleep(RETRY_PAUSE).await;
@@ -67,10 +74,44 @@ impl Site<'_> {
         if stepping_down::hand_over(self.target, self.archive).await? {
             sleep(PAUSE_AFTER_HANDOVER).await;
         }
-        keep_ahead(self.target).await?;
+        let runner = rand::random();
+        if !self.become_applier(runner).await? {
+            return Ok(());
+        }
         tokio::select! {
+            outcome = self.stay_applier(runner) => outcome,
             outcome = standby::follow(self, options) => outcome,
             outcome = self.keep_reporting() => outcome,
+        }
+    }
+
+    /// Two processes could apply at once, but would hold each other up for seconds. Returns false if it is stopped first.
+    async fn become_applier(&self, runner: u64) -> Result<bool, Error> {
+        let (mut last, mut changed) = (None, Instant::now());
+        while !self.stop.get() {
+            keep_ahead(self.target).await?;
+            match self.target.load::<Beat>(APPLIER_KEY).await? {
+                Some(beat) if last.replace(beat) != Some(beat) => changed = Instant::now(),
+                Some(_) if changed.elapsed() < SILENCE => {}
+                _ => {
+                    return self
+                        .target
+                        .store::<Beat>(APPLIER_KEY, Some(&(runner, 0)))
+                        .await
+                        .map(|()| true);
+                }
+            }
+            sleep(2 * POLL).await;
+        }
+        Ok(false)
+    }
+
+    async fn stay_applier(&self, runner: u64) -> Result<(), Error> {
+        loop {
+            sleep(BEAT_INTERVAL).await;
+            let own = self.target.load::<Beat>(APPLIER_KEY).await?.filter(|it| it.0 == runner);
+            let (_, count) = own.ok_or(Error::Replaced)?;
+            self.target.store::<Beat>(APPLIER_KEY, Some(&(runner, count + 1))).await?;
         }
     }
 
@@ -79,8 +120,15 @@ impl Site<'_> {
         let (name, mut last) = (Report::name(self.target).await?, Report::default());
         loop {
             let Position { series, through, .. } = keep_ahead(self.target).await?;
-            let report = Report { series, through };
-            if report != last {
+            if (&series, through) != (&last.series, last.through) {
+                let shards = self
+                    .target
+                    .patience
+                    .persist(async || Ok(self.target.operator.view().await?))
+                    .await?;
+                let newest_incarnation =
+                    shards.members.iter().map(|it| it.incarnation).max().unwrap_or_default();
+                let report = Report { series, through, newest_incarnation };
                 // Where the place has lost this site's file, or is another, it must not get one.
                 let is_paired = Pairing::through(self.target, self.archive).await;
                 let writing = async {

@@ -20,10 +20,10 @@ use crate::patience::Patience;
 use crate::target::{Target, is_of_copying};
 use crate::{Error, moments};
 
-const BEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(200);
 /// A process that has given no sign of life for this long is replaced. That is safe even if it is only slow.
-const SILENCE: Duration = Duration::from_secs(3);
+pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 const SILENCE_OF_THE_LIVING: Duration = Duration::from_secs(6);
 /// So is one that stores nothing, since another may have a better way to the place.
 const STANDSTILL: Duration = Duration::from_secs(120);

@@ -57,7 +57,7 @@ impl StandbyOptions {
     pub(crate) fn usual(place: &str, key: KeyOptions) -> StandbyOptions {
         StandbyOptions {
             key,
-            ..<StandbyOptions as clap::Parser>::parse_from(["standby", "--from", place])
+            ..<StandbyOptions as clap::Parser>::parse_from(["standby", &format!("--from={place}")])
         }
     }
 }
@@ -309,7 +309,7 @@ impl<'a> Follower<'a> {
         })
     }
 
-    async fn reload(&mut self) -> Result<(), Error> {
+    pub async fn reload(&mut self) -> Result<(), Error> {
         let loaded = Follower::load(self.target, self.archive).await?;
         *self = Follower { obstacles: std::mem::take(&mut self.obstacles), ..loaded };
         Ok(())

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::archive::{Archive, RETRY_PAUSE};
 use crate::pairing::{Event, Pairing, Report, expect_switch};
 use crate::patience::{Patience, USUAL_PATIENCE};
-use crate::roles::POLL;
+use crate::roles::{APPLIER_KEY, POLL};
 use crate::take::Run;
 use crate::target::{Position, Stage, State, Target, stored_as};
 use crate::{Error, slots};
@@ -223,7 +223,10 @@ impl Run<'_> {
                 Err(error) if error.is_of_one_file() => None,
                 report => report?,
             };
-            if report.is_some_and(|it| it.series == self.series.name && it.through >= asked) {
+            if let Some(report) =
+                report.filter(|it| it.series == self.series.name && it.through >= asked)
+            {
+                self.heirs_newest.set(report.newest_incarnation);
                 return Ok(None);
             }
         }
@@ -263,8 +266,13 @@ impl Run<'_> {
         let listed = self.source.read(tidepool_catalog::GARBAGE, KeyRange::default()).await?;
         trees.add(tidepool_catalog::GARBAGE, &listed).map_err(Error::of_catalog)?;
         position.listed = trees.listed;
-        let changes =
-            vec![(standby_mark(), Change::Put(Row::new())), stored_as(HANDOVER_KEY, Some(&false))];
+        // Then the nodes join again once, and not a second time when the other site has taken over.
+        position.newest_incarnation = position.newest_incarnation.max(self.heirs_newest.get());
+        let changes = vec![
+            (standby_mark(), Change::Put(Row::new())),
+            stored_as(HANDOVER_KEY, Some(&false)),
+            stored_as::<()>(APPLIER_KEY, None),
+        ];
         let state = State { turn: closing_turn + 1, stage: Stage::Following(position) };
         self.source.advance(&state, changes).await?;
         self.fenced.set(None);

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidepool_base::{Epoch, Timestamp};
+use tidepool_base::{Epoch, Incarnation, Timestamp};
 use tidepool_server::{Amendment, ClusterOptions, Fingerprint, Milestone, Shipped, Terms};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -81,7 +81,8 @@ pub struct BackupOptions {
 impl BackupOptions {
     /// For when a paired standby has taken over. The rest comes from the environment.
     pub(crate) fn usual(place: &str, key: KeyOptions) -> BackupOptions {
-        let parsed = <BackupOptions as clap::Parser>::parse_from(["backup", "--to", place]);
+        let parsed =
+            <BackupOptions as clap::Parser>::parse_from(["backup", &format!("--to={place}")]);
         BackupOptions { key, follow: true, ..parsed }
     }
 
@@ -129,6 +130,8 @@ pub(crate) struct Run<'a> {
     pairing: Option<Pairing>,
     /// The turn that closed the site, once no client can commit anything more.
     pub fenced: Cell<Option<u64>>,
+    /// Of the standby that was last found ready.
+    pub heirs_newest: Cell<Incarnation>,
 }
 
 /// With `--follow`, it goes on until `stop` is set, and then archives one last segment.
@@ -206,6 +209,7 @@ pub(crate) async fn ship(
             awaited: watch::Sender::default(),
             pairing,
             fenced: Cell::default(),
+            heirs_newest: Cell::default(),
         };
         let stored = || run.archived.borrow().through;
         let outcome = tokio::select! {

@@ -6,13 +6,14 @@
 //! 4. One commit opens it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidepool_base::{Change, Epoch, KeyRange, Timestamp};
 use tidepool_catalog::{OBJECTS, Object, Sequence, object_in, pairing_row, standby_mark};
 use tidepool_server::{Amendment, Milestone, Terms};
 use tidepool_txn::RowKey;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, Segment, Series};
 use crate::pairing::{Claim, Event, Pairing, Reign};
@@ -29,6 +30,7 @@ const EPOCH_MARGIN: u32 = 64;
 const VALUES_PER_SECOND: u64 = 2_000_000;
 /// Two sites' clocks may differ.
 const SECONDS_OF_SLACK: u64 = 10;
+const APPLIER_PATIENCE: Duration = Duration::from_secs(1);
 const READS_AT_ONCE: usize = 32;
 
 type Changes = Vec<(RowKey, Change)>;
@@ -182,6 +184,11 @@ async fn reach_own_takeover(
         add_takeover(target, archive, &series, term, follower.at.position.next_segment - 1).await?;
     (claim.series, claim.through) = (series.name.clone(), Some(through));
     archive.replace_sealed(&Claim::name(term), &claim).await?;
+    await_applier(target, number).await?;
+    match follower.reload().await {
+        Err(Error::Promoted) => return Ok(true),
+        outcome => outcome?,
+    }
     while follower.at.position.next_segment <= number {
         match follower.step().await {
             Ok(false) => {
@@ -197,6 +204,21 @@ async fn reach_own_takeover(
     let stage = Stage::Promoting(follower.at.position);
     target.advance(&State { turn: follower.at.turn + 1, stage }, Vec::new()).await?;
     Ok(true)
+}
+
+/// Leaves the work to a running `standby` for as long as that gets on, up to the end of that segment.
+async fn await_applier(target: &Target, segment: u64) -> Result<(), Error> {
+    let (mut last, mut moved) = (0, Instant::now());
+    while let Some(State { turn, stage: Stage::Following(position) }) = target.state().await?
+        && position.next_segment <= segment
+        && moved.elapsed() < APPLIER_PATIENCE
+    {
+        if std::mem::replace(&mut last, turn) != turn {
+            moved = Instant::now();
+        }
+        sleep(POLL / 5).await;
+    }
+    Ok(())
 }
 
 /// Without listing the series, which may take long.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidepool_base::{Change, Timestamp};
 use tidepool_catalog::{Errand, FEED_ANNOUNCEMENT, FeedRow, standby_mark};
 use tidepool_node::{FeedInquiry, Pressure};
-use tidepool_txn::{Engine, Premise, RowKey, Write};
+use tidepool_txn::{Engine, Premise, RowKey, Write, closed_mark};
 use tokio::time::{Instant, sleep};
 
 pub(super) use self::ticks::tick_now;
@@ -56,7 +56,7 @@ pub(super) async fn amend(
     let before = decode(errand.lock(Spool::key()).await?)?;
     let inherits = matches!(amendment, Amendment::Inherit { .. });
     // A cursor that began after the promotion would miss commits.
-    if inherits && errand.read(standby_mark(), None).await?.is_none() {
+    if inherits && errand.read(standby_mark(), None).await?.is_none_or(|it| it == closed_mark()) {
         return Ok((false, before));
     }
     let (mut spool, begins) =
