@@ -224,7 +224,7 @@ impl RowLocks {
                 holder.reservation = Some(terms);
                 (holder.is_shared, holder.state) = (!is_exclusive, want.state);
                 let unstamped = self.unstamped_before(transaction, holder.is_shared);
-                // It will wait for that one.
+                // A reader must not have to wait for its predecessor too.
                 holder.is_brief &= unstamped.predecessor.is_none();
                 outcome = unstamped.into_outcome(
                     self.has_had_queue && !is_ranked
@@ -456,7 +456,7 @@ impl RowLocks {
         });
     }
 
-    /// For an install. Those who have waited for the row as it was need not wait for their turn to hear of that.
+    /// For an install. Those who wanted the row as it was hear of it now, and not each in its turn.
     pub fn turn_away_outdated(&mut self, written: Timestamp, outbox: &mut Outbox) {
         let is_crowd = self.waiters.len() >= LEAST_WAITERS_TO_RECHECK;
         self.waiters.retain(|waiter| {

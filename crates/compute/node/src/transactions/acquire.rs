@@ -386,7 +386,7 @@ impl Acquisition {
                 let takes_part = is_claim && want.is_brief && Shortcut::EarlyEntry.is_on();
                 let may_succeed = match is_exclusive {
                     true => is_last && !is_claim,
-                    // Only this one is held, so the others can be claimed on other terms.
+                    // A claim that waits is the only one, so the others can yet be made on other terms.
                     false => takes_part && waits && !asker.chains.is_involved(),
                 };
                 want.state = if takes_part { Standing::InHand } else { Standing::Open };
@@ -490,11 +490,14 @@ impl Transaction {
         }
     }
 
-    /// Whether its request is ahead of a lock, and too young to have been sent back from a wait.
+    /// Whether it has asked for locks that it is ahead of, too lately to have been sent back from a wait.
     pub fn may_be_sent_back(&self, shard: &Services) -> bool {
         let interval = shard.config.round_interval;
         let limit = interval * 2 * shard.patience.for_stall(interval);
-        self.proviso.is_ahead && self.asked_at.is_some_and(|since| shard.now - since < limit)
+        let is_locking = self.work.acquisition().is_some_and(|it| !it.is_for_commit());
+        is_locking
+            && self.proviso.is_ahead
+            && self.asked_at.is_some_and(|since| shard.now - since < limit)
     }
 
     pub fn date_awaited_row(&mut self, ticket: Ticket, changed: Timestamp) {
