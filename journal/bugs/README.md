@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 919: 890 fixed, 9 refused, 7 left, 13 no bug.
+Of 920: 891 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -253,6 +253,7 @@ Of 919: 890 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A statement that joined a crowd read its other rows after the wait](subquery-reads-after-a-crowds-wait.md) | fixed |
 | wrong | [A sequence's row, a system view and a statement's time were taken ahead of an earlier lock](system-view-is-read-ahead-of-a-lock.md) | fixed |
 | wrong | [A portal on the head of a queue returned a row from after its beginning](taker-fetches-a-later-row.md) | fixed |
+| wrong | [A trigger could drop the table of the flat program that had fired it](trigger-drops-a-flat-programs-table.md) | fixed |
 | wrong | [A twin that moved in a later commit passed for the awaited row](twin-moves-in-a-later-commit.md) | fixed |
 | wrong | [A twin passed for a row that had moved](twin-passes-for-a-moved-row.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |

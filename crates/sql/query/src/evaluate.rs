@@ -106,12 +106,6 @@ impl<'a> Inputs<'a> {
         self.evaluate(expr).map_err(Stop::into_error)
     }
 
-    /// The value, if there is nothing to compute.
-    #[inline]
-    pub fn value_at_hand(&self, expr: &Expr) -> Option<Value> {
-        self.leaf(expr).map(Value::copied)
-    }
-
     #[inline]
     pub fn all_hold(&self, conditions: &[Expr]) -> Result<bool> {
         for condition in conditions {

@@ -355,10 +355,10 @@ impl Plan {
         mut first: Option<&mut Vec<Value>>,
     ) -> Result<u64> {
         host.admit(self, parameters).await?;
-        // Only a function could run DDL in the middle of a shortcut.
-        let _in_use = (self.program.calls_functions)
-            .then(|| host.catalog_session().start_using(&self.shared_table_locks));
         let flat = self.flat();
+        // A function could run DDL in its midst, and so could a trigger, also one that a cascade fires.
+        let _in_use = (self.program.calls_functions || flat.is_some() && self.writes())
+            .then(|| host.catalog_session().start_using(&self.shared_table_locks));
         if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
             && (shortcut.is_increment() || flat.is_none())
             && shortcut

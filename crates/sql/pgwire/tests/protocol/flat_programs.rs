@@ -180,3 +180,37 @@ fn so_do_the_operators() {
     server.ask(|_| turn_flat_programs(false));
     assert_eq!(compare_with_postgres(&server), 0);
 }
+
+#[test]
+fn a_trigger_finds_the_statement_still_running() {
+    let test = |client: &mut RawClient| {
+        let setup = "CREATE TABLE parent (id int PRIMARY KEY, n int);
+            CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+            CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN TRUNCATE parent CASCADE; RETURN OLD; END $$;
+            CREATE FUNCTION look() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN
+                RAISE NOTICE '% left', (SELECT count(*) FROM parent); RETURN OLD;
+            END $$;
+            INSERT INTO parent VALUES (1, 1); INSERT INTO child VALUES (1)";
+        client.query(setup).lines();
+        let cases = [
+            ("AFTER DELETE ON child", "meddle", "DELETE FROM parent WHERE id = 1"),
+            ("BEFORE UPDATE ON parent", "meddle", "UPDATE parent SET n = 2 WHERE id = 1"),
+            ("AFTER INSERT ON parent", "meddle", "INSERT INTO parent VALUES (2, 2)"),
+            ("AFTER DELETE ON child", "look", "DELETE FROM parent WHERE id = 1"),
+        ];
+        cases.map(|(when, function, write)| {
+            let trigger =
+                format!("CREATE TRIGGER it {when} FOR EACH ROW EXECUTE FUNCTION {function}()");
+            client.query("BEGIN").lines();
+            assert_eq!(client.query(&trigger).lines(), ["CREATE TRIGGER"]);
+            let answer = client.query(write).lines();
+            client.query("ROLLBACK").lines();
+            answer
+        })
+    };
+    let (server, postgres) = (TestServer::start(), Postgres::start());
+    server.ask(|_| turn_flat_programs(true));
+    let expected = test(&mut RawClient::log_in(postgres.port(), "postgres", "").unwrap());
+    assert_eq!(expected[0], ["ERROR 55006"]);
+    assert_eq!(test(&mut server.connect()), expected);
+}

@@ -19,7 +19,7 @@ use super::wait::on_roomy_stack;
 use crate::evaluate::Inputs;
 use crate::expr::Expr;
 use crate::node::Lock;
-use crate::plan::flat::{Change, Flat, Insertion, Lookup, Work};
+use crate::plan::flat::{Change, Flat, Insertion, Lookup, Made, Work};
 use crate::write::{Agenda, NoPolicy};
 use crate::{Host, TableWriter};
 
@@ -167,7 +167,9 @@ impl Runner<'_> {
         if is_written {
             give(self.flat, &Inputs::new(left, parameters, host.context()), &mut self.first)?;
         }
-        finish(&self.scratch.agenda, host).await.map(|()| Verdict::Done(is_written.into()))
+        finish(&self.scratch.agenda, &self.view, host)
+            .await
+            .map(|()| Verdict::Done(is_written.into()))
     }
 
     /// Returns false if a trigger skipped the row.
@@ -210,7 +212,10 @@ impl Runner<'_> {
         let (mut failure, mut whole_rows) = (None, 0);
         for given in &insertion.given {
             found.clear();
-            let mut outcome = compute(given, &[], self.parameters, found, host).await;
+            let mut outcome = Ok(());
+            if !given.is_empty() {
+                outcome = compute(given, &[], self.parameters, found, host).await;
+            }
             if outcome.is_ok() {
                 outcome = compute(&insertion.values, found, self.parameters, made, host).await;
             }
@@ -253,7 +258,7 @@ impl Runner<'_> {
         if let Some(error) = failure {
             return Err(error);
         }
-        finish(agenda, host).await.map(|()| Verdict::Done(count))
+        finish(agenda, &self.view, host).await.map(|()| Verdict::Done(count))
     }
 }
 
@@ -274,19 +279,21 @@ async fn search(
 /// Appends the values to `row`.
 #[inline]
 async fn compute(
-    exprs: &[Expr],
+    mut exprs: &[Made],
     slots: &[Value],
     parameters: &[Value],
     row: &mut Vec<Value>,
     host: &mut dyn Host,
 ) -> Result<()> {
-    for expr in exprs {
-        row.push(match Inputs::new(slots, parameters, host.context()).value_at_hand(expr) {
-            Some(value) => value,
-            None => evaluate_alone(expr, slots, parameters, host).await?,
-        });
+    loop {
+        let inputs = Inputs::new(slots, parameters, host.context());
+        while let [Made { expr, may_wait: false }, rest @ ..] = exprs {
+            row.push(inputs.value(expr)?);
+            exprs = rest;
+        }
+        let Some(Made { expr, .. }) = exprs.split_off_first() else { return Ok(()) };
+        row.push(await_apart!(evaluate_alone(expr, slots, parameters, host))?);
     }
-    Ok(())
 }
 
 /// Computes a row's outputs, which may fail even if no one wants them.
@@ -304,10 +311,11 @@ fn give(flat: &Flat, inputs: &Inputs<'_>, first: &mut Option<&mut Vec<Value>>) -
 
 /// Enforces foreign keys, and fires the AFTER triggers.
 #[inline]
-async fn finish(agenda: &Agenda, host: &mut dyn Host) -> Result<()> {
+async fn finish(agenda: &Agenda, view: &View, host: &mut dyn Host) -> Result<()> {
     if planted!(sql_flat_program_skips_checks) {
         agenda.clear();
     } else if !agenda.is_empty() {
+        let _current = view.make_current();
         Box::pin(agenda.work_off(host)).await?;
         agenda.clear();
     }

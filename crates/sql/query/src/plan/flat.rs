@@ -61,11 +61,18 @@ pub struct Change {
 pub struct Insertion {
     pub layout: Arc<TableLayout>,
     /// The rows of its VALUES, or else one of no columns.
-    pub given: Vec<Vec<Expr>>,
+    pub given: Vec<Vec<Made>>,
     /// For each column, over a row of `given`.
-    pub values: Vec<Expr>,
+    pub values: Vec<Made>,
     /// It says DO NOTHING.
     pub conflict: Option<Conflict>,
+}
+
+/// A value for a new row, which may come from a sequence or a function.
+#[derive(Debug)]
+pub struct Made {
+    pub expr: Expr,
+    pub may_wait: bool,
 }
 
 impl Flat {
@@ -283,14 +290,14 @@ impl Insertion {
         conflict: Option<&Conflict>,
     ) -> Option<Insertion> {
         let (given, slots) = match &input.kind {
-            Kind::Unit => (vec![Vec::new()], &[][..]),
+            Kind::Unit => (&[const { Vec::new() }][..], &[][..]),
             Kind::Values { rows, outputs }
                 if (1..=MAX_ASSUMED_ROWS).contains(&rows.len())
                     && modify.may_read_ahead
                     && !modify.draws_in_turn
                     && conflict.is_none() =>
             {
-                (rows.clone(), &outputs[..])
+                (&rows[..], &outputs[..])
             }
             _ => return None,
         };
@@ -300,13 +307,15 @@ impl Insertion {
                 && modify.of.partitions.is_none()
                 && layout.table.indexes.iter().all(|index| index.deferrable.is_none())
         };
-        if !conflict.is_none_or(can_pass_over)
-            || given.iter().flatten().any(|it| it.has_subquery() || it.reads(|_| true))
-            || values.iter().any(Expr::has_subquery)
-        {
+        if !conflict.is_none_or(can_pass_over) {
             return None;
         }
-        let values = values.iter().map(|it| moved(slots, it)).collect::<Option<_>>()?;
+        let made = |slots: &[Slot], exprs: &[Expr]| -> Option<Vec<Made>> {
+            let each = exprs.iter().map(|it| moved(slots, it).filter(|it| !it.has_subquery()));
+            each.map(|it| it.map(|expr| Made { may_wait: expr.may_wait(), expr })).collect()
+        };
+        let given = given.iter().map(|row| made(&[], row)).collect::<Option<_>>()?;
+        let values = made(slots, values)?;
         Some(Insertion { layout, given, values, conflict: conflict.cloned() })
     }
 }
