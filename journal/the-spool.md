@@ -30,8 +30,9 @@ Payday at 4,000 a second on three one-thread nodes, with assertions on, on four 
 
 While the backup is away the logs take 37% more bytes, and the stores keep about 36 bytes a transfer in each copy. The CPU that this takes is within the noise, of about 5%.
 
-**A stall that is not traced.** In 3 of 16 runs with a cursor, all nodes waited 1.3 to 1.5 s once, within three seconds of the series' start. No lease was lost, and five runs without a cursor had none.
-The suspect is the announcement of a new cursor, which raises the schema version as DDL does, so that every transaction under way runs again. A scribe that always read the spool's row would need no announcement.
+**A stall that did not come again.** In 3 of 16 early runs with a cursor, all nodes waited 1.3 to 1.5 s once, within three seconds of the series' start. No lease was lost, and five runs without a cursor had none.
+The suspect was the announcement of a new cursor, which raises the schema version as DDL does. It is not that: with 2,400 clients, the nodes spent 2.5 to 2.9 s of CPU in the three seconds after a start,
+2.5 to 2.8 after DDL, and 2.4 to 2.7 after nothing. The longest wait in 15 more starts was 61 ms. The cause is unknown. A crowded machine is the likeliest, since it also gave waits of seconds that did not follow the starts.
 
 ## Time of day
 

@@ -16,6 +16,7 @@ use tidepool_base::Build;
 use tokio::process::Command;
 use tokio::time::timeout;
 
+const CLEARED_VARIABLE: &str = "TIDEPOOL_PREDECESSOR_WAS_CLEARED";
 const VERSION_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// The crate's build script works it out.
@@ -30,6 +31,8 @@ pub struct Successor {
     program: PathBuf,
     /// A node's socket for SQL. Clients that come meanwhile wait in its queue.
     listener: Option<OwnedFd>,
+    /// Whether a node may take writes. A rollout is no full stop.
+    is_cleared: bool,
 }
 
 impl Successor {
@@ -42,7 +45,7 @@ impl Successor {
             if let Ok(Ok(output)) = timeout(VERSION_PATIENCE, command.output()).await
                 && String::from_utf8_lossy(&output.stdout).contains(&build.to_string())
             {
-                return Some(Successor { program, listener: None });
+                return Some(Successor { program, listener: None, is_cleared: false });
             }
         }
         None
@@ -50,11 +53,11 @@ impl Successor {
 
     /// Also if its file has been replaced.
     pub(crate) fn this_program() -> Successor {
-        Successor { program: "/proc/self/exe".into(), listener: None }
+        Successor { program: "/proc/self/exe".into(), listener: None, is_cleared: false }
     }
 
-    pub(crate) fn with(self, listener: OwnedFd) -> Successor {
-        Successor { listener: Some(listener), ..self }
+    pub(crate) fn with(self, listener: OwnedFd, is_cleared: bool) -> Successor {
+        Successor { listener: Some(listener), is_cleared, ..self }
     }
 
     pub fn program(&self) -> &Path {
@@ -67,7 +70,7 @@ impl Successor {
             (std::process::Command::new(self.program), env::args_os());
         command.arg0(arguments.next().unwrap_or_default()).args(arguments);
         if let Some(listener) = self.listener {
-            command.stdin(listener);
+            command.stdin(listener).env(CLEARED_VARIABLE, self.is_cleared.to_string());
         }
         command.exec()
     }
@@ -87,4 +90,8 @@ pub(crate) fn inherited_listener() -> io::Result<Option<TcpListener>> {
         Ok(true) => Ok(Some(input.as_fd().try_clone_to_owned()?.into())),
         Ok(false) | Err(_) => Ok(None),
     }
+}
+
+pub(crate) fn was_predecessor_cleared() -> bool {
+    env::var_os(CLEARED_VARIABLE).is_some_and(|it| it == "true")
 }

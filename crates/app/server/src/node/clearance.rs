@@ -1,6 +1,6 @@
 //! Keeping a paired site closed after a full stop, in which the other site may have taken over.
 //!
-//! **Invariant:** a node of a paired first site takes writes only once a peer that takes them, an operator, or a backup
+//! **Invariant:** a node of a paired first site takes writes only once a peer or a predecessor that takes them, an operator, or a backup
 //! which has added to the place since the node joined, has cleared it.
 
 use std::rc::Rc;
@@ -28,6 +28,9 @@ const LOGIN_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Runs once, as the process starts.
 pub(super) async fn obtain(process: Arc<Process>, engine: Rc<dyn Engine>) {
+    if process.clients.sessions().clearance() == Clearance::Given {
+        return;
+    }
     let joined = loop {
         match epoch_in_doubt(&engine).await {
             Ok(epoch) => break epoch,

@@ -63,6 +63,7 @@ use tidepool_base::control::View;
 use tidepool_membership::Death;
 use tidepool_net::{Greeting, Link, Listener, Party, Secret, Service};
 use tidepool_node::{Identity, Report, Shard, ShardConfig, Supervisor};
+use tidepool_pgwire::Clearance;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
 
@@ -177,7 +178,8 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<Option<Successo
                 watcher.dismiss().await;
                 // A signal that has come meanwhile would be lost with this program.
                 let is_stopped = signals.next().now_or_never().is_some();
-                return Ok((!is_stopped).then(|| successor.with(heirloom)));
+                let is_cleared = node.clients.sessions().clearance() == Clearance::Given;
+                return Ok((!is_stopped).then(|| successor.with(heirloom, is_cleared)));
             }
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}
@@ -219,7 +221,9 @@ impl Process {
         };
         let supervisor = Supervisor::new(identity, stores, rand::random()).of_build(this_build());
         let clients = tidepool_pgwire::Server::new(&memory::client_options(&options))?;
-        clients.sessions().set_clearance(tidepool_pgwire::Clearance::Awaited);
+        if !crate::program::was_predecessor_cleared() {
+            clients.sessions().set_clearance(Clearance::Awaited);
+        }
         Ok(Process {
             supervisor: Mutex::new(supervisor),
             watched: watch::Sender::default(),

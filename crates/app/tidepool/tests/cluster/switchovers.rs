@@ -10,10 +10,11 @@ use serde_json::{Value, json};
 use tidepool_testbed::postgres::{NoTls, SimpleQueryMessage};
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
 
-use crate::archives::stop;
+use crate::archives::{clone_of, stop};
 use crate::backups::{BOOKS, files};
 use crate::standby::{Bucket, eventually_has};
 use crate::takeovers::standing_by;
+use crate::upgrades::{other_build, rollout_by};
 use crate::{Load, start, start_with_bank};
 
 const SCHEMA: &str = "CREATE TABLE payments (id int PRIMARY KEY, number serial UNIQUE);
@@ -274,6 +275,7 @@ fn prepared_transactions_and_sequences_come_along_and_a_step_down_can_be_undone(
     rows(&mut open, "INSERT INTO payments SELECT n, -n FROM generate_series(100, 9000) n");
     succeed(&mut pair.command(0, "step-down"));
     assert!(open.simple_query("COMMIT").is_err());
+    assert!(fail(&mut pair.command(0, "backup --retire --to")).contains("Promote one first"));
     succeed(&mut pair.command(0, "promote --from"));
     assert_eq!(pair.refusal(0, blocked), "55P03");
     assert!(fail(&mut pair.command(1, "promote --from")).contains("step-down"));
@@ -415,6 +417,8 @@ fn after_a_disaster_the_old_site_stays_closed_and_lists_what_only_it_has() {
     assert_is_undisputed(&pair.archive);
     pair.assert_nothing_was_copied();
     assert_eq!(rows(&mut pair.restored().connect(0), PAYMENTS), ["1", "2"]);
+    succeed(&mut pair.command(0, "promote --accept-loss"));
+    pair.run(0, "DELETE FROM total");
 }
 
 #[test]
@@ -487,4 +491,29 @@ fn a_site_that_has_stored_no_segment_in_its_term_lists_all_its_commits() {
         Vec::from_iter(lost_commits(&pair).iter().map(|it| it["key"].clone())),
         [json!({"id": "1"})]
     );
+}
+
+#[test]
+fn a_copy_of_a_sites_disks_does_not_stand_for_it() {
+    let pair = Pair::small();
+    let tools = pair.tools();
+    let copies = pair.sites.each_ref().map(clone_of);
+    for line in ["promote --accept-loss --from", "standby --from"] {
+        assert!(fail(&mut pair.command_on(&copies[1], line)).contains("copies of a paired site"));
+    }
+    copies.iter().for_each(|copy| _ = succeed(&mut pair.command_on(copy, "backup --retire --to")));
+    succeed(&mut pair.command_on(&copies[1], "promote --accept-loss --from"));
+    drop(tools);
+    let _tools = pair.tools();
+    pair.switch_to(1);
+    pair.run(1, "INSERT INTO payments VALUES (1)");
+    pair.await_answer(0, PAYMENTS, &["1".into()]);
+}
+
+#[test]
+fn a_rollout_is_no_full_stop() {
+    let pair = Pair::small();
+    drop(pair.tools());
+    succeed(&mut rollout_by(other_build(pair.sites[0].scratch()), &pair.sites[0]));
+    pair.run(0, "INSERT INTO payments VALUES (1)");
 }

@@ -11,7 +11,7 @@ const OTHER: &str = "0123456789abcdef";
 const NODES: [&str; 3] = ["node0", "node1", "node2"];
 
 /// A copy of the program that has another digest of its source.
-fn other_build(directory: &Path) -> PathBuf {
+pub fn other_build(directory: &Path) -> PathBuf {
     let (path, own) = (directory.join("other"), tidepool_server::this_build().to_string());
     std::fs::copy(TIDEPOOL, &path).unwrap();
     let change = format!("s/{own}/{OTHER}/g");
@@ -19,7 +19,7 @@ fn other_build(directory: &Path) -> PathBuf {
     path
 }
 
-fn rollout_by(program: impl AsRef<Path>, cluster: &Cluster) -> Command {
+pub fn rollout_by(program: impl AsRef<Path>, cluster: &Cluster) -> Command {
     let mut command = cluster.command(program.as_ref());
     command.args(["rollout", "--dir"]).arg(cluster.dir());
     command

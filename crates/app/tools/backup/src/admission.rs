@@ -148,7 +148,14 @@ async fn is_copy(operator: &Operator, own: &[Fingerprint], series: &Survey) -> b
         }
         _ => earlier.iter().map(|it| it.address.clone()).collect(),
     };
-    // A few twins may have been left running when stores were moved.
-    Fingerprint::are_copies(own, earlier)
-        || 2 * operator.count_twins(addresses, own).await > own.len()
+    Fingerprint::are_copies(own, earlier) || has_twins(operator, own, addresses).await
+}
+
+/// Whether other processes answer for most of the cluster's `own` stores. A few may have been left running when stores were moved.
+pub(crate) async fn has_twins(
+    operator: &Operator,
+    own: &[Fingerprint],
+    addresses: Vec<String>,
+) -> bool {
+    2 * operator.count_twins(addresses, own).await > own.len()
 }

@@ -182,6 +182,13 @@ pub enum Error {
          `backup --retire --unpair` ends the pairing"
     )]
     PairedElsewhere(String),
+    #[error(
+        "this cluster runs on copies of a paired site's stores. To use it apart, end its pairing with \
+         `tidepool backup --retire --to PLACE`, which leaves the original's alone"
+    )]
+    CopyOfPairedSite,
+    #[error("this site has stepped down, and no site has taken over. Promote one first")]
+    NoFirstSite,
     #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]
     CarelessPlace(String),
     #[error("this site stays as it is, because {0}")]

@@ -6,14 +6,20 @@
 use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, Incarnation, Shortcut, Timestamp};
 use tidepool_catalog::pairing_row;
+use tidepool_server::Fingerprint;
 
 use crate::Error;
+use crate::admission::has_twins;
 use crate::archive::{Archive, Segment, Series};
 use crate::census::{Pledge, SeriesTag};
 use crate::target::Target;
 
 const CLAIM_PREFIX: &str = "takeover-";
 const REPORT_PREFIX: &str = "site-";
+/// The fingerprints of the stores that were paired.
+const STORES_KEY: &[u8] = b"pairing stores";
+/// The last term that the site has tried to claim, and its [`Claim::token`].
+const TOKEN_KEY: &[u8] = b"pairing token";
 
 /// In the cluster of each paired site.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,7 +48,8 @@ pub(crate) enum Event {
 /// A site's right to a term. The site of the term before closes when it sees this.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Claim {
-    pub site: ClusterId,
+    /// Random, and committed before the claim is made. A copy of the site's disks has its id, but not this.
+    pub token: u64,
     pub series: String,
     /// Whether no handover came before it.
     pub is_forced: bool,
@@ -98,12 +105,30 @@ impl Pairing {
         }
         let identity = series.origin().ok_or(Error::NotPaired)?.cluster;
         let term = Claim::last_term(archive).await?;
+        target.store(STORES_KEY, Some(&target.operator.fingerprints().await)).await?;
+        target.store::<()>(TOKEN_KEY, None).await?;
         target.store(&pairing_row().key, Some(&Pairing { identity, term })).await
     }
 
+    /// Whether the cluster has its pairing only from the disks that it was copied from.
+    async fn is_copied(target: &Target) -> Result<bool, Error> {
+        let paired: Vec<Fingerprint> = target.load(STORES_KEY).await?.unwrap_or_default();
+        let (own, addresses) =
+            (target.operator.fingerprints().await, paired.iter().map(|it| it.address.clone()));
+        Ok(Fingerprint::are_copies(&own, &paired)
+            || has_twins(&target.operator, &own, addresses.collect()).await)
+    }
+
+    /// Comes before a paired cluster acts on its place.
+    pub async fn expect_original(target: &Target) -> Result<(), Error> {
+        if Pairing::is_copied(target).await? { Err(Error::CopyOfPairedSite) } else { Ok(()) }
+    }
+
+    /// A copy leaves the original's file alone.
     pub async fn end(target: &Target, archive: Option<&Archive>) -> Result<(), Error> {
         if let Some(archive) = archive
             && Pairing::through(target, archive).await?.is_some()
+            && !Pairing::is_copied(target).await?
         {
             archive.delete_notice(&Report::name(target).await?).await?;
         }
@@ -122,6 +147,18 @@ impl Claim {
 
     pub async fn of(archive: &Archive, term: u64) -> Result<Option<Claim>, Error> {
         archive.get_sealed(&Claim::name(term)).await
+    }
+
+    /// The same for all runs at one site.
+    pub async fn token_for(target: &Target, term: u64) -> Result<u64, Error> {
+        let choose = |last: Option<(u64, u64)>| {
+            last.filter(|it| it.0 >= term).or(Some((term, rand::random())))
+        };
+        Ok(target.update(TOKEN_KEY, choose).await?.expect("one was chosen").1)
+    }
+
+    pub async fn is_own(&self, target: &Target) -> Result<bool, Error> {
+        Ok(target.load::<(u64, u64)>(TOKEN_KEY).await?.is_some_and(|it| it.1 == self.token))
     }
 
     /// Zero before the first takeover.

@@ -48,6 +48,7 @@ impl Site<'_> {
         backup: &BackupOptions,
         standby: &StandbyOptions,
     ) -> Result<(), Error> {
+        Pairing::expect_original(self.target).await?;
         while !self.stop.get() {
             let outcome = match self.target.state().await?.map(|it| it.stage) {
                 Some(Stage::Following(_)) => self.stand_by(standby).await,

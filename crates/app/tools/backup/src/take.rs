@@ -22,7 +22,8 @@ use crate::patience::Patience;
 use crate::roles::{News, Site};
 use crate::shipping::Shipper;
 use crate::starting::{self, Start};
-use crate::target::{Position, Target};
+use crate::stepping_down::HANDOVER_KEY;
+use crate::target::{Position, Stage, Target};
 use crate::{Error, StandbyOptions, jobs_for, moments, rows};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -256,15 +257,25 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
         Err(Error::NoBackup(_)) => None,
         archive => Some(archive?),
     };
+    let pairing = match &archive {
+        Some(archive) => Pairing::through(&source, archive).await?.map(|it| (it, archive)),
+        None => None,
+    };
+    // Unpaired, it could be promoted beside the site that follows its handover.
+    if let Some((pairing, archive)) = pairing.filter(|_| !options.unpair)
+        && (source.load::<bool>(HANDOVER_KEY).await?.is_some()
+            || matches!(source.state().await?.map(|it| it.stage), Some(Stage::Closing)))
+        && pairing.expect_no_successor(archive).await.is_ok()
+    {
+        return Err(Error::NoFirstSite);
+    }
     let tags = starting::cursors_of(&source, archive.as_ref(), &options.terms()).await?;
     for &tag in &tags {
         let end =
             async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
         source.patience.persist(end).await?;
     }
-    if options.unpair
-        || matches!(&archive, Some(it) if Pairing::through(&source, it).await?.is_some())
-    {
+    if options.unpair || pairing.is_some() {
         Pairing::end(&source, archive.as_ref()).await?;
     }
     Ok(!tags.is_empty())

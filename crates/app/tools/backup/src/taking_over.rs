@@ -41,9 +41,27 @@ pub(crate) async fn promote(
     archive: Option<&Archive>,
     consent: &Consent,
 ) -> Result<Option<Promoted>, Error> {
+    if archive.is_some() && Pairing::of(target).await?.is_some() {
+        Pairing::expect_original(target).await?;
+    }
     loop {
         let state = target.state().await?;
-        let Some(pairing) = Pairing::of(target).await? else { return Ok(None) };
+        let Some(pairing) = Pairing::of(target).await? else {
+            return match state {
+                // Its pairing was ended while it was closed.
+                Some(State { turn, stage: Stage::Closing | Stage::Deposed { .. } }) => {
+                    consent.accepts_loss.then_some(()).ok_or(Error::Deposed)?;
+                    target
+                        .advance(
+                            &State { turn: turn + 1, stage: Stage::Open },
+                            vec![(standby_mark(), Change::Delete)],
+                        )
+                        .await?;
+                    open(target, jiff::Timestamp::now(), jiff::Timestamp::now()).await
+                }
+                _ => Ok(None),
+            };
+        };
         if let Some(archive) = archive {
             Pairing::expect_no_other(target, archive).await?;
         }
@@ -77,7 +95,8 @@ pub(crate) async fn promote(
                 (Stage::Promoted(position), [&changes.concat(), &[unpaired][..]].concat())
             }
             (Some(Stage::Deposed { .. }), None) if consent.accepts_loss => {
-                (Stage::Open, vec![opened, unpaired])
+                Pairing::end(target, None).await?;
+                continue;
             }
             (Some(Stage::Deposed { .. }), _) => return Err(Error::Deposed),
             (stage, _) => {
@@ -140,16 +159,16 @@ async fn reach_own_takeover(
         Err(Error::Promoted) => return Ok(true),
         position => position?,
     };
-    let (site, series) = (target.cluster().await?, archive.series(position.series.clone()));
+    let series = archive.series(position.series.clone());
     let end = end_of(&series, position.next_segment - 1).await.map(|it| it.1.reign);
     let mut term = Claim::last_term(archive).await?;
     let last = Claim::of(archive, term)
         .await
         .or_else(|it| if it.is_of_one_file() { Ok(None) } else { Err(it) })?;
     let has_reigned = Pairing::of(target).await?.is_some_and(|it| it.term == term);
-    let mut claim = match last.filter(|it| it.site == site && !has_reigned) {
-        Some(own) => own,
-        None => {
+    let mut claim = match last {
+        Some(last) if !has_reigned && last.is_own(target).await? => last,
+        _ => {
             let is_forced = match end {
                 Ok(None) => return Ok(false),
                 Ok(Some(reign)) => reign != Reign { term, event: Some(Event::Handover) },
@@ -164,11 +183,12 @@ async fn reach_own_takeover(
                 follower.catch_up(true).await?;
                 series = follower.at.position.series;
             }
-            let claim = Claim { site, series, is_forced, through: None };
             term += 1;
+            let token = Claim::token_for(target, term).await?;
+            let claim = Claim { token, series, is_forced, through: None };
             if !archive.create_sealed(&Claim::name(term), &claim).await? {
                 return match Claim::of(archive, term).await? {
-                    Some(other) if other.site != site => Err(Error::Outclaimed),
+                    Some(other) if other.token != token => Err(Error::Outclaimed),
                     _ => Ok(true),
                 };
             }
@@ -280,9 +300,9 @@ async fn prepare_to_open(
     else {
         return Ok(None);
     };
-    let site = target.cluster().await?;
-    let Some(claim) = Claim::of(archive, term).await?.filter(|it| it.site == site) else {
-        return Ok(None);
+    let claim = match Claim::of(archive, term).await? {
+        Some(claim) if claim.is_own(target).await? => claim,
+        _ => return Ok(None),
     };
     if Claim::of(archive, term + 1).await?.is_some() {
         let is_open = Pairing::of(target).await?.is_some_and(|it| it.term >= term);

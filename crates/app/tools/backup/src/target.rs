@@ -169,8 +169,20 @@ impl Target {
         stored.iter().next().map(|(_, row)| decode(row).ok_or(Error::NotEmpty)).transpose()
     }
 
-    /// In a lane of its own.
-    pub async fn store<T: Serialize>(&self, key: &[u8], value: Option<&T>) -> Result<(), Error> {
+    pub async fn store<T: Serialize + DeserializeOwned + Clone>(
+        &self,
+        key: &[u8],
+        value: Option<&T>,
+    ) -> Result<(), Error> {
+        self.update(key, |_| value.cloned()).await.map(drop)
+    }
+
+    /// In a lane of its own, so that no other update comes between the reading and the write. Returns the new value.
+    pub async fn update<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &[u8],
+        change: impl Fn(Option<T>) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
         let lane = Key::from(&[key, b" turns"].concat()[..]);
         loop {
             let last = self.read(RESTORE_STATE, KeyRange::only(lane.clone())).await?;
@@ -178,12 +190,13 @@ impl Target {
                 last.iter().next().and_then(|it| crate::history::number_in(it.1)).unwrap_or(0)
                     as u64
                     + 1;
-            let changes = vec![stored_as(key, value)];
+            let value = change(self.load(key).await?);
+            let changes = vec![stored_as(key, value.as_ref())];
             if self
                 .take(Turn { lane: lane.clone(), number, changes, overlap: Default::default() })
                 .await?
             {
-                return Ok(());
+                return Ok(value);
             }
         }
     }
