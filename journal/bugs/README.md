@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 920: 891 fixed, 9 refused, 7 left, 13 no bug.
+Of 923: 894 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -145,6 +145,7 @@ Of 920: 891 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A bad sector in the archive passed for cold storage](bad-sector-passed-for-cold-storage.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
+| promise | [A copy of a paired site's disks could act as that site](copy-stands-for-a-paired-site.md) | fixed |
 | promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
 | promise | [A clone that was moved in its upgrade took the original's place](moved-clone-took-the-place.md) | fixed |
 | promise | [A backup to another machine's directory of the same name waited as a spare](namesake-directory-passes-for-a-spare.md) | fixed |
@@ -154,11 +155,13 @@ Of 920: 891 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A restore that was killed at its end said that the cluster had been used](restore-cannot-be-run-again.md) | fixed |
 | promise | [A restore timed out on a narrow link](restore-timed-out-on-a-narrow-link.md) | fixed |
 | promise | [Restored intents gave a needless 40001](restored-intents-keep-their-timestamps.md) | fixed |
+| promise | [A rollout left a paired site read-only while its backup was away](rollout-closes-a-paired-site.md) | fixed |
 | promise | [A second `promote` ended every session](second-promote-ends-every-session.md) | fixed |
 | promise | [A sound backup of the last release was refused as incomplete](sound-backup-of-the-last-release-is-refused.md) | fixed |
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
 | promise | [A standby took LISTEN, NOTIFY and any LOCK](standby-took-listen-and-lock.md) | fixed |
 | promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
+| promise | [A step-down stored its last segment beneath a mount point](step-down-beneath-a-mount-point.md) | fixed |
 | promise | [Stores that were moved in an upgrade's stop lost their place](stores-moved-in-an-upgrade-lost-their-place.md) | left |
 | promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
 

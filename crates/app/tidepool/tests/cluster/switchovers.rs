@@ -517,3 +517,28 @@ fn a_rollout_is_no_full_stop() {
     succeed(&mut rollout_by(other_build(pair.sites[0].scratch()), &pair.sites[0]));
     pair.run(0, "INSERT INTO payments VALUES (1)");
 }
+
+#[test]
+fn a_step_down_waits_for_a_volume_that_is_away() {
+    let pair = Pair::small();
+    let (tools, away) = (pair.tools(), pair.archive.with_extension("away"));
+    let mut step_down = Background::start(&mut pair.command(0, "step-down"));
+    // It has its answer when the site closes, and the backup has yet to read its last segment.
+    eventually("the site closes", || {
+        tools[0].resume();
+        std::thread::sleep(Duration::from_millis(5));
+        tools[0].pause();
+        std::thread::sleep(Duration::from_millis(100));
+        pair.run(0, "SELECT pg_is_in_recovery()") == ["t"]
+    });
+    std::fs::rename(&pair.archive, &away).unwrap();
+    std::fs::create_dir(&pair.archive).unwrap();
+    tools[0].resume();
+    std::thread::sleep(Duration::from_secs(13));
+    assert!(files(&pair.archive).is_empty() && !step_down.has_ended());
+    std::fs::rename(&away, &pair.archive).unwrap();
+    step_down.finish();
+    succeed(&mut pair.command(1, "promote --from"));
+    pair.run(1, "INSERT INTO payments VALUES (1)");
+    pair.await_answer(0, PAYMENTS, &["1".into()]);
+}

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -143,6 +143,8 @@ pub(crate) struct Archive {
     /// The series that the operator has named, for when two clusters claim the place.
     pub chosen: Option<String>,
     took_a_file: Arc<Mutex<Option<Instant>>>,
+    /// A file without which the directory is only the mount point of the place.
+    pub anchor: Arc<OnceLock<String>>,
 }
 
 impl Archive {
@@ -172,6 +174,7 @@ impl Archive {
                 outlasts_outages: false,
                 chosen: None,
                 took_a_file: Arc::default(),
+                anchor: Arc::default(),
             });
         };
         for (name, value) in std::env::vars_os() {
@@ -200,6 +203,7 @@ impl Archive {
             outlasts_outages: false,
             chosen: None,
             took_a_file: Arc::default(),
+            anchor: Arc::default(),
         })
     }
 
@@ -237,6 +241,24 @@ impl Archive {
         Ok(notices)
     }
 
+    /// Makes sure that a write has gone to the place, and not beneath its mount point.
+    async fn anchored<T>(
+        &self,
+        writing: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let check = async || match self.directory.as_ref().zip(self.anchor.get()) {
+            Some((directory, anchor))
+                if !tokio::fs::try_exists(directory.join(anchor)).await.unwrap_or(false) =>
+            {
+                Err(Error::Unmounted(self.place.to_string()))
+            }
+            _ => Ok(()),
+        };
+        check().await?;
+        let outcome = writing.await?;
+        check().await.map(|()| outcome)
+    }
+
     pub async fn notice_names(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let files = self.store.list_with_delimiter(None).await?.objects.into_iter();
         Ok(files.map(|it| it.location.to_string()).filter(|it| it.starts_with(prefix)).collect())
@@ -260,15 +282,19 @@ impl Archive {
         contents: &impl Serialize,
     ) -> Result<bool, Error> {
         let bytes = envelope::seal(name, self.key.as_ref(), &[], contents);
-        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            outcome => Ok(outcome.map(|_| true)?),
-        }
+        let creating = async {
+            match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                outcome => Ok(outcome.map(|_| true)?),
+            }
+        };
+        self.anchored(creating).await
     }
 
     pub async fn replace_sealed(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
         let bytes = envelope::seal(name, self.key.as_ref(), &[], contents);
-        Ok(self.store.put(&name.into(), bytes.into()).await.map(drop)?)
+        self.anchored(async { Ok(self.store.put(&name.into(), bytes.into()).await.map(drop)?) })
+            .await
     }
 
     pub async fn delete_notice(&self, name: &str) -> Result<(), Error> {
@@ -391,7 +417,10 @@ impl Series {
 
     /// Returns once the file is durable. It appears whole or not at all, and never replaces another.
     pub async fn write(&self, file: &Sealed) -> Result<(), Error> {
-        self.persist_in_putting(file.size_bytes(), async || self.put(file).await).await
+        self.persist_in_putting(file.size_bytes(), async || {
+            self.archive.anchored(self.put(file)).await
+        })
+        .await
     }
 
     async fn persist_in_putting<T>(
@@ -411,7 +440,9 @@ impl Series {
                 Err(_) => Error::Silent(patience),
             };
             let may_pass = match error {
-                Error::Silent(_) | Error::Storage(object_store::Error::Generic { .. }) => true,
+                Error::Silent(_)
+                | Error::Unmounted(_)
+                | Error::Storage(object_store::Error::Generic { .. }) => true,
                 // At the start, a refusal is more likely of a wrong bucket or credential.
                 Error::Storage(_) => self.took_a_file().is_some(),
                 _ => false,

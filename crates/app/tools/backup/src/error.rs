@@ -189,6 +189,8 @@ pub enum Error {
     CopyOfPairedSite,
     #[error("this site has stepped down, and no site has taken over. Promote one first")]
     NoFirstSite,
+    #[error("{0} lacks this site's file. Is it mounted?")]
+    Unmounted(String),
     #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]
     CarelessPlace(String),
     #[error("this site stays as it is, because {0}")]
@@ -252,7 +254,9 @@ impl Error {
     pub(crate) fn may_pass(&self) -> bool {
         match self {
             Error::Cluster(cause) => !cause.is_final(),
-            Error::Storage(_) | Error::Unreadable { .. } | Error::Outrun => true,
+            Error::Storage(_) | Error::Unreadable { .. } | Error::Outrun | Error::Unmounted(_) => {
+                true
+            }
             Error::Interrupted(cause) => cause.may_pass(),
             _ => false,
         }

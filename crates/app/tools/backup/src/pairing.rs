@@ -78,10 +78,17 @@ impl Pairing {
     /// `None` too if the cluster is paired through another place.
     pub async fn through(target: &Target, archive: &Archive) -> Result<Option<Pairing>, Error> {
         let Some(pairing) = Pairing::of(target).await? else { return Ok(None) };
-        match archive.get_sealed::<Report>(&Report::name(target).await?).await {
+        let name = Report::name(target).await?;
+        match archive.get_sealed::<Report>(&name).await {
+            Ok(None) if archive.anchor.get().is_some() => {
+                Err(Error::Unmounted(archive.place.to_string()))
+            }
             Ok(None) => Ok(None),
             Err(error) if !error.is_of_one_file() => Err(error),
-            _ => Ok(Some(pairing)),
+            _ => {
+                archive.anchor.get_or_init(|| name);
+                Ok(Some(pairing))
+            }
         }
     }
 

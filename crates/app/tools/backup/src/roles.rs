@@ -53,14 +53,14 @@ impl Site<'_> {
             let outcome = match self.target.state().await?.map(|it| it.stage) {
                 Some(Stage::Following(_)) => self.stand_by(standby).await,
                 Some(Stage::Promoting(_)) => Err(Error::Promoted),
-                _ => match take::ship(self, backup, true).await {
+                _ => match take::ship(self, backup).await {
                     Err(Error::Deposed) => self.yield_to_successor().await,
                     outcome => outcome,
                 },
             };
             match outcome {
                 Err(Error::Promoted | Error::IsCopying | Error::Replaced) => sleep(POLL).await,
-                Err(error) if error.may_pass() => {
+                Err(error) if error.may_pass() || matches!(error, Error::Missing(_)) => {
                     tracing::error!(%error, "cannot go on with the archive; trying again");
                     sleep(RETRY_PAUSE).await;
                 }
@@ -72,6 +72,7 @@ impl Site<'_> {
     }
 
     async fn stand_by(&self, options: &StandbyOptions) -> Result<(), Error> {
+        Pairing::expect_no_other(self.target, self.archive).await?;
         if stepping_down::hand_over(self.target, self.archive).await? {
             sleep(PAUSE_AFTER_HANDOVER).await;
         }
@@ -130,13 +131,7 @@ impl Site<'_> {
                 let newest_incarnation =
                     shards.members.iter().map(|it| it.incarnation).max().unwrap_or_default();
                 let report = Report { series, through, newest_incarnation };
-                // Where the place has lost this site's file, or is another, it must not get one.
-                let is_paired = Pairing::through(self.target, self.archive).await;
-                let writing = async {
-                    is_paired?.ok_or(Error::NotPaired)?;
-                    self.archive.replace_sealed(&name, &report).await
-                };
-                if let Err(error) = writing.await {
+                if let Err(error) = self.archive.replace_sealed(&name, &report).await {
                     tracing::warn!(%error, "cannot tell the first site how far this one has come");
                 }
                 last = report;

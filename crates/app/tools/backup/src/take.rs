@@ -159,7 +159,7 @@ pub async fn backup(
     };
     if !is_paired().await? {
         // It may become paired as it runs.
-        match ship(&site, options, false).await {
+        match ship(&site, options).await {
             Err(Error::IsCopying | Error::Deposed) if is_paired().await? => {}
             outcome => return outcome,
         }
@@ -167,11 +167,7 @@ pub async fn backup(
     site.serve(options, &StandbyOptions::usual(&options.to, options.key.clone())).await
 }
 
-pub(crate) async fn ship(
-    site: &Site<'_>,
-    options: &BackupOptions,
-    is_paired: bool,
-) -> Result<(), Error> {
+pub(crate) async fn ship(site: &Site<'_>, options: &BackupOptions) -> Result<(), Error> {
     let Site { target: source, archive, stop, .. } = *site;
     let operator = &*source.operator;
     check_source(source, archive).await?;
@@ -185,10 +181,6 @@ pub(crate) async fn ship(
             Pairing::make(source, archive, &series).await?;
         }
         let pairing = Pairing::through(source, archive).await?.filter(|_| options.follow);
-        if is_paired && pairing.is_none() {
-            seat.leave(shipper.archived).await;
-            return Err(Error::PairedElsewhere(archive.place.to_string()));
-        }
         let run = Run {
             site,
             source,
