@@ -25,7 +25,14 @@ A cluster without members asks for no build. Otherwise a successor that can't st
 **Wrong guess.** That idle connections could be closed at once, to save the 250 ms for which a drain lets them linger. Every client of the load then counted its next transfer as unknown: a driver that may yet tidy up after
 its last commit must be told 08007, and only a refusal that answers a request can say 57P03. So the linger stays, and a connection that is silent for longer still gets 08007.
 
+## What was tried
+
+`scripts/try-upgrade` went back and forth under load between two real builds with other messages between nodes. Someone who had not written it then made about 35 rollouts under a recorded load: at a standby and at paired sites,
+with a backup and a slot, with one node or one store, with paused and killed processes, two builds at once, and successors that fail. None lost a commit, and none left one in doubt without a fault.
+They found that a paired site took the rollout for a full stop, and stayed closed while its backup was away. A node now passes its clearance on.
+
 ## What is left
 
+- Of two commands that roll out the same build at once, one may fail with a closed link.
 - The caches start empty. Passing on the list of hot pages would shorten the time until the rate is back.
 - A backup's process and a standby's go on as the old build until they are restarted.

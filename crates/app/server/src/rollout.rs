@@ -18,6 +18,7 @@ use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, this_bui
 const POLL: Duration = Duration::from_millis(100);
 /// For a process to answer again, or a cluster to be well enough for the next step.
 const STEP_PATIENCE: Duration = Duration::from_secs(60);
+const REMINDER: Duration = Duration::from_secs(5);
 /// A hurried page is written within half a second, and its log trimmed soon after.
 const TRIM_INTERVAL: Duration = Duration::from_millis(700);
 const MOST_TRIM_INTERVALS: usize = 30;
@@ -150,15 +151,18 @@ impl Rollout<'_> {
         what: &str,
         holds: impl Fn(&ClusterStatus) -> bool,
     ) -> Result<ClusterStatus, ServerError> {
-        let deadline = Instant::now() + STEP_PATIENCE;
+        let (began, mut reminder) = (Instant::now(), REMINDER);
         loop {
             let status = cluster_status(self.options).await?;
             if holds(&status) {
                 return Ok(status);
-            } else if Instant::now() > deadline {
+            } else if began.elapsed() > STEP_PATIENCE {
                 let problems =
                     String::from_iter(status.health.problems.iter().map(|it| format!("\n  {it}")));
                 return Err(ServerError::Refused(format!("gave up waiting for {what}{problems}")));
+            } else if began.elapsed() > reminder {
+                tracing::info!("waiting for {what}");
+                reminder += REMINDER;
             }
             sleep(POLL).await;
         }
