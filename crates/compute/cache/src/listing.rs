@@ -242,6 +242,13 @@ impl PageCache {
                 if has_page && !self.moves.is_asking(&page) {
                     self.site.list([page]);
                 }
+                // That spares the operation a second trip to a slow node.
+                if let Some(index) = self.pool.owned.get_index_of(&page)
+                    && self.site.is_open
+                    && !self.site.is_staying
+                {
+                    self.moves.start_move(&mut self.site, &mut self.pool, index, from);
+                }
                 self.site.outbox.send(from, Message::Listing(ListingMessage::Searched(page)));
             }
             ListingMessage::Searched(page) => self.note_searched(page, from),

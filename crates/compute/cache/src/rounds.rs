@@ -13,7 +13,10 @@ impl PageCache {
         self.pool.checkpoints.set_horizon(watermark, horizon, is_hurried);
         let pending_for = self.site.pending.note_round(self.site.now).unwrap_or_default();
         let lags = pending_for.div_duration_f64(self.site.config.checkpoint_lag);
-        self.loads.pace_drain(&mut self.site, if is_hurried { f64::MAX } else { lags });
+        // A keeper that is leaving waits for the drain, and one that is demoted holds up every load.
+        let all_stay = self.site.homes.everyone().len() == self.site.homes.shard_count();
+        self.loads
+            .pace_drain(&mut self.site, if is_hurried || !all_stay { f64::MAX } else { lags });
     }
 
     /// Writes changed pages as soon as it does while some log is long.

@@ -15,6 +15,10 @@ impl PageCache {
     /// To be called at each tick while the shard is open and demoted.
     pub fn shed(&mut self, demoted_for: Duration) {
         let PageCache { site, pool, moves, .. } = self;
+        // Until its list is done, the homes ask it before each load. So that gets what little time it has.
+        if site.listing.is_under_way() {
+            return;
+        }
         if demoted_for >= TIME_TO_HAND_OVER {
             for index in (0..pool.owned.len()).rev().take(MAX_PAGES_PER_TICK) {
                 if !pool.owned[index].is_in_use() {

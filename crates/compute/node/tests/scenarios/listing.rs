@@ -41,6 +41,24 @@ fn a_home_asks_the_owner_of_a_page_that_has_yet_to_be_listed() {
     assert_eq!(cluster.count(|it| it.cache.store_reads), reads);
 }
 
+/// Its home is the same in the second epoch as in the first.
+#[test]
+fn a_list_that_an_epoch_cuts_short_is_still_owed() {
+    let pages_read = || {
+        let mut cluster = start(1 << 30);
+        let reads = cluster.count(|it| it.cache.store_reads);
+        cluster.demote(3);
+        await_opening(&mut cluster);
+        cluster.start_epoch();
+        await_opening(&mut cluster);
+        cluster.read_latest(1, 0);
+        cluster.count(|it| it.cache.store_reads) - reads
+    };
+    assert_eq!(pages_read(), 0);
+    let _bug = Planted::new("unfinished_list_forgotten");
+    assert_ne!(std::panic::catch_unwind(pages_read).ok(), Some(0));
+}
+
 #[test]
 fn the_others_work_on_until_a_demoted_node_has_entered_the_epoch() {
     let mut cluster = start(1 << 30);
