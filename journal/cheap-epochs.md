@@ -20,3 +20,13 @@ And the others enter a demotion's epoch only when the slow node has, as they do 
 
 **A demoted node still gives up its cold pages.** Its roles and hot pages go first, as before. To keep the rest would make each first use wait for the slow node, 10 ms or more, where the stores take about one.
 A share in proportion to a node's speed was not built: a transfer waits for the slowest of its owners, however small that one's share is.
+
+**Measured,** with 100,000 pages a node, on four busy cores. One run each. The node was stopped for 90 ms in every 100.
+
+| Closed for, in ms | Demotion | Its end | Leave | The leaver's exit |
+|---|---|---|---|---|
+| Lists behind the barrier | 231 | 6.1 | 22.6 | 1.7 |
+| Lists with the cluster open | 4.0 | 4.7 | 3.1 | 2.3 |
+
+**An open cluster is not yet a quick one.** In those runs the longest wait around the demotion *rose*, from 0.54 s to 0.97. The slow node spent its few milliseconds on shedding pages, while every load of one waited for its answer to a search.
+It now lists first, and sends a page along with such an answer.

@@ -26,3 +26,18 @@
 - It missed retired leaves. The keys that an heir has absorbed lie outside its stored fences.
 - A replay that starts again must not go by a later watermark. We first took the latest among the members that had pages, which can rise once the first replay has loaded some. Reading found that, and the model now has it.
 - An eager replay is still needed, as a bound on memory. A page that it has loaded lacks writes *below* the watermark until it ends, so the next replay must be eager too.
+
+**Measured.** Three nodes, one store and the clients shared four cores, on a machine with a load of 100. There were 40 million old transfers, caches of 48 MiB, and 3,000 transfers a second. One run each.
+
+| | Eager | Lazy |
+|---|---|---|
+| Closed for | 308 ms | 25 ms |
+| Longest wait in the death's second, and in the next three | 474; 284, 241, 221 ms | 174; 52, 52, 44 ms |
+
+At 5,000 a second those cores were full. It was closed for 77 ms, but the clients fell behind for 7 s: a third of the outlines die with the node, and the drain reads on top of that.
+After an UPDATE of 1.5 million rows it was closed for 0.27 s. Keeping the outlines was not measured by itself.
+
+**Attempts to break it.** Someone else read it, and ran four loads of 150 s against an exact oracle, with range deletes, TRUNCATE, REINDEX, spills and up to 540,000 pending writes, through about 85 faults. No row was wrong.
+One campaign with caches of 2 MiB on starved cores gave no verdict, because a spilling DELETE took over 50 s. That was not traced. The simulator raised one false alarm: its checker took a repeated retirement for one in doubt, though the first had reached a quorum.
+
+**Open.** A write above the watermark whose page all stores have lost still keeps the cluster closed, and a pending one holds all logs until its table is dropped.
