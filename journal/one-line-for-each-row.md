@@ -25,6 +25,12 @@ Six nodes on four busy cores, a debug build, round trips of 20.7 ms, and one run
 
 Beside eight, they lose 53%. The row is held for 48% of the time if a hold is one round trip, and 57% at the 1.2 that it takes when holders are alone.
 
+At 5 ms, with the switch taking turns within one run of `one-row-mixed`, the pipelined rate was 1.26 times as high beside one interactive client (quartiles 1.19 to 1.38), and 1.39 beside eight (1.29 to 1.56).
+It was 1.01 alone, 1.00 in `payday-interactive hot=50` and 0.93 in `payday hot=50`. Turns without a change gave 0.84 to 1.07.
+
+**What shows.** An independent test saw a second connection find the row changed while an answered UPDATE held it, in 1 look of 182. A handover always allowed that, for a shorter time.
+Its other checks found nothing: 40 spellings under pauses and kills, and 36 stalled requests against PostgreSQL.
+
 **Wrong guess.** That the idle trips were the loss. Taking them out gained a tenth, and the rest was the convoy.
 
 ## What was not built

@@ -87,11 +87,9 @@ shortcuts! {
     /// In a long queue, one shard's increments stand together.
     Cohorts = cohorts, ON, Live;
     /// A commit that shares a hot row enters behind a holder whose commit has begun, and the next holder enters behind it at once.
-    /// It is off until someone other than its author has tried to break it. See `journal/one-line-for-each-row.md`.
-    EarlyEntry = early_entry, OFF, Live;
+    EarlyEntry = early_entry, ON, Live;
     /// A waiter leaves its queue as soon as the row has changed, if that dooms it or may.
-    /// It is off until someone other than its author has tried to break it. See `journal/doomed-waiters.md`.
-    EarlyRefusals = early_refusals, OFF, Live;
+    EarlyRefusals = early_refusals, ON, Live;
     /// A commit asks for its timestamp beside its claims.
     EarlyTimestamps = early_timestamps, ON, Live;
     /// An evicted leaf leaves an outline, and takes blind writes without being read.

@@ -2,13 +2,11 @@
 
 use tidepool_testbed::{Cluster, RawClient};
 
-use crate::TIDEPOOL;
 use crate::ddl_beside_queues::{connect, queue};
 use crate::snapshots::{run, value};
 
 fn start() -> (Cluster, [RawClient; 2]) {
-    let shortcuts = [("TIDEPOOL_SHORTCUTS", "early_refusals=on")];
-    let cluster = Cluster::start_in(&shortcuts, TIDEPOOL, &["--nodes", "2"]);
+    let cluster = crate::start("--nodes 2");
     let [mut holder, watcher] = [0, 1].map(|node| connect(&cluster, node));
     run(
         &mut holder,

@@ -1,6 +1,6 @@
 //! A hot row goes to its next increment when the holder's commit begins.
 
-use tidepool_base::{Change, Edit, Increment, Shortcut, Shortcuts, TransactionId};
+use tidepool_base::{Change, Edit, Increment, TransactionId};
 use tidepool_protocol::{
     Commit, EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy, Write,
 };
@@ -312,7 +312,6 @@ fn start_behind_a_sharer() -> (Cluster, [TransactionId; 3]) {
 
 #[test]
 fn a_holder_behind_a_sharer_reads_only_once_that_is_stamped() {
-    let _on = Shortcuts::DEFAULT.with(Shortcut::EarlyEntry, true).set_for_thread();
     for dead in [None, Some(OWNER), Some(2), Some(3)] {
         let (mut cluster, [_, sharer, next]) = start_behind_a_sharer();
         cluster.submit(next, lock(1, LockMode::Share, WaitPolicy::Wait));
@@ -334,7 +333,6 @@ fn a_holder_behind_a_sharer_reads_only_once_that_is_stamped() {
 
 #[test]
 fn a_holder_that_has_learnt_nothing_commits_past_a_sharer() {
-    let _on = Shortcuts::DEFAULT.with(Shortcut::EarlyEntry, true).set_for_thread();
     let (mut cluster, [_, sharer, next]) = start_behind_a_sharer();
     assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
     assert!(is_kept_waiting(&mut cluster, sharer));
@@ -345,7 +343,6 @@ fn a_holder_that_has_learnt_nothing_commits_past_a_sharer() {
 
 #[test]
 fn a_sharer_commits_only_after_the_holder_that_let_it_in() {
-    let _on = Shortcuts::DEFAULT.with(Shortcut::EarlyEntry, true).set_for_thread();
     let (mut cluster, [holder, sharer]) = start(commit([shared_increment(), put(8, 8)]));
     cluster.slow_link = Some((holder.node.0, COORDINATOR));
     cluster.submit(holder, commit([added()]));
