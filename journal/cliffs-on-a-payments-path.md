@@ -76,6 +76,17 @@ The checks of 1,200 lines take 45 ms, against 160. What is left is the calls' ow
 
 **Left.** The rows behind an index's committed entries are still fetched call by call, and so are keys that are computed, such as `lower(NEW.name)`.
 
+## What a second reader tried
+
+Nothing here gave a wrong answer, so the three switches are on. All runs had two nodes, and no faults.
+
+| What | How |
+|---|---|
+| `unread_parents` | 4,600 interleavings, most of them a write skew through a parent that a check had locked, with savepoints, handlers, upserts and MERGE. The committed transactions had to give the answers of some serial order on PostgreSQL. Under REPEATABLE READ that checker fails within seconds. Its only two alarms were a 40001 that a savepoint had caught, as with the switch off. |
+| `guarded_inserts` | 2,000 interleavings with rival inserts, deletes and `lock_timeout`. Each came out as with the switch off, or else as on PostgreSQL. The second run after a brief wait is the later arrival that the manual describes for every insert. |
+| `foresight` | 150 random triggers that read and write, against PostgreSQL. And 18 ways for a call to learn of another's commit, such as locks, sleeps, sequences and refused writes, after each of which it saw that commit. Only a call that just computes may miss one, for half a second. |
+| Lists, negations, ranges and `ctid`s | 32,000 random conditions, against PostgreSQL. That folds a constant unbounded or empty range, and then gives a truth value for a NULL. We give NULL, as it does for the same range from a subquery. |
+
 ## Not done: many old snapshots beside busy rows
 
 With about 70 readers, each at its own snapshot, a leaf whose rows all change runs out of its 512 KiB of old versions. Raising that only moves the edge, and makes each image

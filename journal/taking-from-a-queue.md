@@ -59,4 +59,7 @@ After three looks that find nothing, a scan finds the next rows that pass, and a
 
 On a busy machine with assertions on, the 24 workers claim 4,163 jobs a second, and 5,336 without the condition.
 
+A second reader had three open transactions run 6,700 statements with random conditions and indexes, and each got PostgreSQL's rows.
+Ten workers with four conditions took each of 2,000 jobs once, and left none. So it is on.
+
 **Left.** A queue that needs a sort, a join, a correlated subquery, a function of the user's or a backward scan still races.

@@ -67,17 +67,13 @@ shortcuts! {
     /// SKIP LOCKED takes the first free rows at their owner.
     QueueHeads = queue_heads, ON, Live;
     /// A taker with further conditions looks at the first free rows, and has the owner choose among those that meet them.
-    /// It is off until someone other than its author has tried to break it. See `journal/taking-from-a-queue.md`.
-    SiftedQueues = sifted_queues, OFF, Live;
+    SiftedQueues = sifted_queues, ON, Live;
     /// Under SERIALIZABLE a foreign key's parent does not count as read, so a change of its other columns fails no one.
-    /// It is off until someone other than its author has tried to break it. See `journal/cliffs-on-a-payments-path.md`.
-    UnreadParents = unread_parents, OFF, Live;
+    UnreadParents = unread_parents, ON, Live;
     /// An INSERT that first looks for its own unique key assumes that it finds none, so that a batch of those takes one round trip.
-    /// It is off until someone other than its author has tried to break it. See `journal/cliffs-on-a-payments-path.md`.
-    GuardedInserts = guarded_inserts, OFF, Live;
+    GuardedInserts = guarded_inserts, ON, Live;
     /// Triggers that only read share a snapshot, and the keys of many are read in one round trip.
-    /// It is off until someone other than its author has tried to break it. See `journal/cliffs-on-a-payments-path.md`.
-    Foresight = foresight, OFF, Live;
+    Foresight = foresight, ON, Live;
     /// A shard skips the empty leaves that it has crossed at the head of a queue.
     Vacancies = vacancies, ON, Live;
     /// A hot row goes to its next increment as soon as its holder's commit begins.

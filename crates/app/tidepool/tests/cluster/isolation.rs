@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually, play_all};
 
-use crate::{TIDEPOOL, start};
+use crate::start;
 
 fn connect(cluster: &Cluster, node: u16) -> RawClient {
     RawClient::log_in(cluster.port(node), "tidepool", PASSWORD).unwrap()
@@ -27,9 +27,7 @@ fn the_scripts_come_out_as_on_postgres() {
 
 #[test]
 fn the_scripts_of_payments_come_out_as_on_postgres() {
-    let shortcuts = "sifted_queues=on,unread_parents=on,guarded_inserts=on,foresight=on";
-    let cluster =
-        Cluster::start_in(&[("TIDEPOOL_SHORTCUTS", shortcuts)], TIDEPOOL, &["--nodes", "3"]);
+    let cluster = start("--nodes 3");
     play_all(&["payments"], &[("user", "tidepool")], PASSWORD, |client| cluster.port(client % 3));
 }
 

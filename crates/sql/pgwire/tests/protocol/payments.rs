@@ -1,19 +1,9 @@
 //! The statements beside a payment that once took a round trip for each row, or failed needlessly.
 
-use tidepool_base::Shortcuts;
 use tidepool_testbed::{Postgres, RawClient, play_all};
 use tidepool_txn::MemoryEngine;
 
 use crate::server::{PASSWORD, TestServer};
-
-fn start() -> TestServer {
-    let server = TestServer::start();
-    server.ask(|_| {
-        let on = "sifted_queues=on,unread_parents=on,guarded_inserts=on,foresight=on";
-        std::mem::forget(Shortcuts::DEFAULT.changed(on).unwrap().set_for_thread())
-    });
-    server
-}
 
 fn run(client: &mut RawClient, sql: &str) -> Vec<String> {
     let lines = client.query(sql).lines();
@@ -30,7 +20,7 @@ fn requests(server: &TestServer, client: &mut RawClient, sql: &str) -> u64 {
 
 #[test]
 fn tidepool_plays_them() {
-    let server = start();
+    let server = TestServer::start();
     play_all(&["payments"], &[("user", "tidepool")], PASSWORD, |_| server.port);
 }
 
@@ -42,13 +32,13 @@ fn postgres_plays_them() {
 
 #[test]
 fn undone_checks_still_count_as_reads() {
-    let server = start();
+    let server = TestServer::start();
     play_all(&["unlike/undone-checks.txt"], &[("user", "tidepool")], PASSWORD, |_| server.port);
 }
 
 #[test]
 fn a_batch_of_guarded_inserts_takes_one_request() {
-    let server = start();
+    let server = TestServer::start();
     let client = &mut server.connect();
     run(client, "CREATE TABLE t (id int PRIMARY KEY, key varchar(9) UNIQUE)");
     let spellings = [
@@ -78,7 +68,7 @@ fn the_checks_of_a_batch_read_together() {
             "EXISTS (SELECT FROM closed WHERE book = 'main' AND entry = NEW.entry)",
         ),
     ] {
-        let server = start();
+        let server = TestServer::start();
         let client = &mut server.connect();
         run(
             client,
@@ -99,7 +89,7 @@ fn the_checks_of_a_batch_read_together() {
 
 #[test]
 fn a_taker_with_conditions_asks_for_no_row_that_others_hold() {
-    let server = start();
+    let server = TestServer::start();
     let [holder, taker] = &mut [(); 2].map(|()| server.connect());
     run(
         holder,
