@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidepool_base::TransactionId;
 use tidepool_cache::{Ticket, Wait};
 use tidepool_protocol::{TableLock, TableLockMode};
@@ -85,28 +87,34 @@ pub fn victims(
     intentions: &BTreeMap<TransactionId, Intention>,
 ) -> Vec<(Wait, Remedy)> {
     let identity = |wait: &Wait| (wait.waiter, wait.ticket, wait.blocker);
-    let lasting: BTreeSet<_> = previous.iter().map(identity).collect();
-    let mut unexplored = BTreeMap::<TransactionId, Vec<Wait>>::new();
+    let lasting: FxHashSet<_> = previous.iter().map(identity).collect();
+    let mut unexplored = FxHashMap::<TransactionId, SmallVec<[Wait; 1]>>::default();
+    unexplored.reserve(current.len());
     for wait in current.iter().filter(|wait| lasting.contains(&identity(wait))) {
         unexplored.entry(wait.waiter).or_default().push(*wait);
     }
 
     // A depth-first search that uses up each edge. A cycle that it misses because it shares an
     // edge with one that it found is found in a later round.
-    let mut victims = Vec::new();
-    while let Some(&start) = unexplored.keys().next() {
-        let mut path = Vec::<Wait>::new();
+    let mut starts = Vec::from_iter(unexplored.keys().copied());
+    starts.sort_unstable();
+    // A queue of thousands is one path, so each waiter's place on that is kept.
+    let (mut victims, mut path, mut places) =
+        (Vec::new(), Vec::<Wait>::new(), FxHashMap::default());
+    for start in starts {
         loop {
             let at = path.last().map_or(start, |wait| wait.blocker);
-            let Some(wait) = unexplored.get_mut(&at).and_then(Vec::pop) else {
+            let Some(wait) = unexplored.get_mut(&at).and_then(SmallVec::pop) else {
                 unexplored.remove(&at);
                 if path.pop().is_none() {
                     break;
                 }
                 continue;
             };
+            places.insert(wait.waiter, path.len());
             path.push(wait);
-            if let Some(first) = path.iter().position(|step| step.waiter == wait.blocker) {
+            let is_on_path = |&it: &usize| path.get(it).is_some_and(|it| it.waiter == wait.blocker);
+            if let Some(first) = places.get(&wait.blocker).copied().filter(is_on_path) {
                 let (place, remedy) = remedy(&path[first..], intentions);
                 victims.push((path[first + place], remedy));
                 unexplored.remove(&path[first + place].waiter);
