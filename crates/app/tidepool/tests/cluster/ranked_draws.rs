@@ -113,7 +113,7 @@ fn the_draws_of_later_statements_are_made_with_the_first() {
         assert_eq!(client.extended("COMMIT").sync().lines().last().unwrap(), "COMMIT");
     };
     // Alone, it leaves no gap even when it departs from its habit.
-    let [mut client, others @ ..] = clients(&cluster);
+    let [mut client, ..] = clients(&cluster);
     for legs in [[2; 10], [1; 10], [3; 10]].concat() {
         transfer(&mut client, legs);
     }
@@ -121,10 +121,14 @@ fn the_draws_of_later_statements_are_made_with_the_first() {
     assert_eq!(value(&mut client, last_ids), "60 30");
     assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
 
+    // The other two nodes learn the habit first. A crowd that had yet to would make a chain, which lasts a while.
+    let mut others =
+        Vec::from_iter([(); 2].iter().flat_map(|()| clients(&cluster).into_iter().skip(1)));
+    others.iter_mut().for_each(|client| (0..10).for_each(|_| transfer(client, 2)));
     run(&mut client, "DELETE FROM entries; DELETE FROM notes");
     let before = cluster.metric("tidepool_ranked_draws_total");
     thread::scope(|threads| {
-        for mut client in others.into_iter().chain(clients(&cluster)) {
+        for mut client in others {
             threads.spawn(move || (0..100).for_each(|_| transfer(&mut client, 2)));
         }
     });

@@ -20,7 +20,9 @@ use super::buffer::Slot;
 use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
 use super::settling::Sequel;
 use super::{Result, Source, State, Transaction};
-use crate::{Draw, EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy};
+use crate::{
+    Draw, EngineError, LockMode, Premise, Reply, Request, RowKey, SequenceCall, WaitPolicy,
+};
 
 const TRUST_NEEDED: i16 = 4;
 const TRUST_LIMIT: i16 = 512;
@@ -49,16 +51,21 @@ impl RankingHabit {
     }
 
     fn note_commit(&self, first: TreeId, later: Vec<Draw>) {
-        let known = &mut *self.later_draws.borrow_mut();
-        if known.get(&first).map_or(later.is_empty(), |it| *it == later) {
+        let known = self.later_draws.borrow().get(&first).map(|it| *it == later);
+        if known.unwrap_or(later.is_empty()) {
             return self.add_trust(1);
         }
+        self.add_trust(if known.is_none() { -1 } else { -COST_OF_DETOUR });
+        self.expect(first, later);
+    }
+
+    fn expect(&self, first: TreeId, later: Vec<Draw>) {
+        let known = &mut *self.later_draws.borrow_mut();
         // Those of dropped sequences go some day.
         if known.len() >= MOST_SEQUENCES_KNOWN {
             known.pop_first();
         }
-        let is_new = known.insert(first, later).is_none();
-        self.add_trust(if is_new { -1 } else { -COST_OF_DETOUR });
+        known.insert(first, later);
     }
 }
 
@@ -195,6 +202,15 @@ impl Transaction {
             return Ok(());
         }
         let is_ranked = state.attempt.premises.ranking == Ranking::Drawn;
+        // Its second run assumes nothing, and so would not teach the next to make this draw ahead.
+        if let (&Request::Sequence(sequence, SequenceCall::Draw(most)), Some(watch)) =
+            (request, &state.attempt.rank_notes.watch)
+            && is_ranked
+            && watch.later.len() < MOST_LATER_DRAWS
+        {
+            let later = [&watch.later[..], &[Draw { sequence, most }]].concat();
+            watch.habit.ranking.expect(watch.first, later);
+        }
         if is_ranked || !matches!(request, Request::Sequence(..)) {
             state.note_detour();
         }
