@@ -60,8 +60,7 @@ shortcuts! {
     /// An ordered value is drawn beside the locks that it follows.
     EarlyDraws = early_draws, ON, Live;
     /// A draw leaves the rows that were added to in escrow, and the coordinator commits their sharers in the order of their ids.
-    /// It is off until someone other than its author has tried to break it. See `journal/ranked-draws.md`.
-    RankedDraws = ranked_draws, OFF, Live;
+    RankedDraws = ranked_draws, ON, Live;
     /// A transaction that draws ordered values in a row asks for several at once.
     SpareDraws = spare_draws, ON, Live;
     /// SKIP LOCKED takes the first free rows at their owner.

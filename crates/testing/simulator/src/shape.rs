@@ -224,8 +224,8 @@ impl Shape {
         let random = &mut Random::new(shape.seed.rotate_left(40) ^ 10);
         shape.sql = shape.sql.map(|workload| workload.with_ranks(random));
         shape.workload.clients_per_node = shape.workload.clients_per_node.max(3);
-        let load = random.pick(&[Shortcut::SeemBusy, Shortcut::SeemCrowded, Shortcut::RankedDraws]);
-        shape.shortcuts = shape.shortcuts.with(Shortcut::RankedDraws, true).with(load, true);
+        let load = random.pick(&[Some(Shortcut::SeemBusy), Some(Shortcut::SeemCrowded), None]);
+        shape.shortcuts = load.map_or(shape.shortcuts, |load| shape.shortcuts.with(load, true));
         shape
     }
 

@@ -61,7 +61,14 @@ fn the_rate_comes_back_in_the_first_seeds() {
 
 #[test]
 fn the_rate_of_a_payday_lasts_in_the_first_seeds() {
-    assert_all_pass(3, |seed| Shape::draw(seed, None).with_payday());
+    // Without ranks, its busy payers make chains.
+    let shortcuts = ["", "ranked_draws=off"];
+    assert_all_pass(6, |seed| {
+        Shape::draw(seed / 2, None)
+            .with_payday()
+            .with_shortcuts(shortcuts[seed as usize % 2])
+            .unwrap()
+    });
 }
 
 #[test]

@@ -41,7 +41,7 @@ const BANK: &str = "
     END $$";
 
 fn bank(shortcuts: &str) -> Cluster {
-    let shortcuts = [("TIDEPOOL_SHORTCUTS", &*format!("ranked_draws=on,{shortcuts}"))];
+    let shortcuts = [("TIDEPOOL_SHORTCUTS", shortcuts)];
     let cluster = Cluster::start_in(&shortcuts, TIDEPOOL, &words("--nodes 3 --threads 1"));
     cluster.connect(0).batch_execute(BANK).unwrap();
     cluster
