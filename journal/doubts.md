@@ -26,6 +26,8 @@
 - In one run of `the_first_three_of_six_stores_die_one_after_another`, on a machine full of other tests, 37 s passed between the start of its audit and its next step, where 2 are usual. It was not traced.
 - With round trips of 70 ms, `tidepool up` of four nodes of `d6ca74a0` once failed after five minutes. It was not traced.
 - Once, on starved cores and under constant DDL, [a hot row's holder stood for 10 s](audits/mechanisms-of-0.6.md#every-failure) and showed no wait. It may have waited for the catalog with its locks.
+- Seed 7081 of the wide interleavings names another blocker. One transaction holds a row FOR KEY SHARE and another FOR SHARE, and a third changes a unique column of it. PostgreSQL says that it waits for the first,
+  and tidepool for the second. It must outwait both. Perhaps it asks for the weaker lock first, which only FOR SHARE keeps out. That was not traced.
 
 ## Seen, and judged harmless
 
