@@ -43,8 +43,7 @@ shortcuts! {
     /// A query reads at a guess, and takes a snapshot only if that was wrong.
     Guesses = guesses, ON, Live;
     /// A statement on one row by its key, or an INSERT of a few, runs without operators.
-    /// It is off until someone other than its author has tried to break it. See `journal/flat-programs.md`.
-    FlatPrograms = flat_programs, OFF, Live;
+    FlatPrograms = flat_programs, ON, Live;
     /// A thread with many busy connections asks for all of one's memory at once, as that goes on.
     Footprints = footprints, ON, Live;
     /// An increment reserves its amount, and does not lock its row. One that is declared deferred always does so.

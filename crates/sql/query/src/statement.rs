@@ -360,7 +360,6 @@ impl Plan {
         let _in_use = (self.program.calls_functions || flat.is_some() && self.writes())
             .then(|| host.catalog_session().start_using(&self.shared_table_locks));
         if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
-            && (shortcut.is_increment() || flat.is_none())
             && shortcut
                 .run(host, parameters, first.as_deref_mut().unwrap_or(&mut Vec::new()))
                 .await?

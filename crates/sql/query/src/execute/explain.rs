@@ -426,7 +426,7 @@ impl Printer<'_> {
                     Action::Insert { conflict: Some(conflict), .. } => {
                         Counter::find(node, conflict, &modify.layout, &conflict.arbiters).is_some()
                     }
-                    _ => Shortcut::find(self.program).is_some_and(|it| it.is_increment()),
+                    _ => Shortcut::find(self.program).is_some(),
                 };
                 let note = if is_increment { "eligible for escrow" } else { "" };
                 return (

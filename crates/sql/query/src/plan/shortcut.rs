@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
 use tidepool_base::Shortcut as Switch;
 use tidepool_catalog::{ObjectId, Table};
 use tidepool_txn::{IncrementHabit, LockMode};
@@ -13,21 +12,17 @@ use super::increment::IncrementPlan;
 use super::lookups::Lookups;
 use super::returned::{Returned, unprojected};
 use crate::evaluate::Inputs;
-use crate::execute::{Location, evaluate_alone, locate};
+use crate::execute::{Location, locate};
 use crate::expr::Expr;
 use crate::node::{
     Action, JoinKind, JoinMethod, Kind, Lock, LockTarget, Modify, Node, OnlyRow, PartitionScan,
     Program,
 };
-use crate::{Duty, Event, Host, TableLayout, TableWriter};
+use crate::{Event, Host};
 
-/// A whole statement that writes one row.
+/// A whole statement that adds to one row. Other statements by key are in `flat.rs`.
 #[derive(Debug)]
 pub enum Shortcut {
-    Insert {
-        layout: Arc<TableLayout>,
-        values: Vec<Expr>,
-    },
     Increment {
         table: Arc<Table>,
         row: OnlyRow,
@@ -67,10 +62,6 @@ impl Shortcut {
         Shortcut::of(root, &outputs, program.subqueries.is_empty() && program.ctes.is_empty())
     }
 
-    pub fn is_increment(&self) -> bool {
-        !matches!(self, Shortcut::Insert { .. })
-    }
-
     fn of(root: &Node, outputs: &[Expr], is_alone: bool) -> Option<Shortcut> {
         let (Kind::Modify(modify), [input]) = (&root.kind, &root.inputs[..]) else { return None };
         if !modify.policies.is_empty()
@@ -79,13 +70,6 @@ impl Shortcut {
             return None;
         }
         match (&modify.action, &input.kind) {
-            (Action::Insert { values, conflict: None }, Kind::Unit)
-                if modify.layout.is_served_by(&[Event::Insert], &[], lone_insert_does)
-                    && outputs.is_empty()
-                    && !values.iter().any(Expr::has_subquery) =>
-            {
-                Some(Shortcut::Insert { layout: modify.layout.clone(), values: values.clone() })
-            }
             (Action::Update(_), Kind::Lock(lock)) => {
                 if let Kind::Partitions(scan) = &input.inputs[0].kind {
                     // Only a statement's triggers are not the duty of each partition too.
@@ -225,38 +209,8 @@ impl Shortcut {
                     || scan.of.partitions.iter().all(|all| all.is_current(*id, &catalog));
                 Ok(is_current && Box::pin(increment.run(host, parameters, outputs)).await?)
             }
-            Shortcut::Insert { layout, values } => {
-                let _current = host.transaction().view().make_current();
-                let mut row = SmallVec::<[Value; 8]>::with_capacity(values.len());
-                for expr in values {
-                    row.push(match expr {
-                        Expr::Parameter(index) => parameters[*index].clone(),
-                        _ => evaluate_alone(expr, &[], parameters, host).await?,
-                    });
-                }
-                let mut writer = TableWriter::new(layout.clone());
-                writer.insert(host, &mut row).await?;
-                writer.finish(host).await.map(|()| true)
-            }
         }
     }
-}
-
-/// It has a [`TableWriter`], but no statement for triggers to fire in.
-fn lone_insert_does(duty: Duty) -> bool {
-    matches!(
-        duty,
-        Duty::Routing { .. }
-            | Duty::Bounds { .. }
-            | Duty::Checks
-            | Duty::GeneratedColumns
-            | Duty::Key { .. }
-            | Duty::DeferrableKey { .. }
-            | Duty::Exclusion { .. }
-            | Duty::Parents { .. }
-            | Duty::FeedEvents
-            | Duty::OwnSession
-    )
 }
 
 /// For a statement whose subqueries read no table: if all that it reads is one row by a unique key, then
