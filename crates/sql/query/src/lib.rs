@@ -3,7 +3,7 @@
 //! ```text
 //! parse      text -> PostgreSQL's syntax tree
 //! bind/      names, types and privileges -> a tree of operators that is correct as it stands
-//! plan/      -> a cheaper tree, and shortcuts for the simplest writes
+//! plan/      -> a cheaper tree, and flat programs and increments for statements on one row
 //! execute/   the operators, which hand over a row at a time and can be suspended between rows
 //! write/     one row into a table: constraints, indexes, triggers
 //! workers/   tasks on other shards, and what passes between them

@@ -4,7 +4,7 @@ use std::thread;
 
 use tidepool_differential::{Cell, Pair, Report, Subject, run_cross};
 use tidepool_testbed::postgres::Config;
-use tidepool_testbed::{Postgres, repository};
+use tidepool_testbed::{Cluster, Postgres, repository};
 
 use crate::{TIDEPOOL, start};
 
@@ -23,7 +23,16 @@ fn compare_with<T: Sync>(
     options: impl Fn(&T) -> String,
     run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
 ) -> Report {
-    let cluster = start("--nodes 2");
+    compare_on(&start("--nodes 2"), postgres, parts, options, run)
+}
+
+fn compare_on<T: Sync>(
+    cluster: &Cluster,
+    postgres: Postgres,
+    parts: &[T],
+    options: impl Fn(&T) -> String,
+    run: impl Fn(&mut Pair, &T) -> std::io::Result<()> + Sync,
+) -> Report {
     let mut setup = postgres.connect("postgres");
     setup
         .batch_execute("CREATE DATABASE plain TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'")
@@ -57,6 +66,17 @@ fn hand_written_statements_get_postgresqls_answers() {
     for scripts in [apart, others] {
         compare(&scripts, |pair, path| pair.run_script(&std::fs::read_to_string(path)?));
     }
+}
+
+/// `pgwire/tests/protocol/flat_programs.rs` counts that the switch has its effect.
+#[test]
+fn hand_written_writes_get_the_same_answers_without_flat_programs() {
+    let switches = [("TIDEPOOL_SHORTCUTS", "flat_programs=off")];
+    let cluster = Cluster::start_in(&switches, TIDEPOOL, &["--nodes", "2"]);
+    let scripts = ["changes", "constraints", "deferred", "procedures"]
+        .map(|name| repository(&format!("crates/testing/differential/scripts/{name}.sql")));
+    let run = |pair: &mut Pair, path: &_| pair.run_script(&std::fs::read_to_string(path)?);
+    compare_on(&cluster, Postgres::start(), &scripts, |_| String::new(), run);
 }
 
 #[test]
