@@ -49,6 +49,11 @@ On a quiet 32-core machine, with 24 nodes and 200,000 accounts, three runs of 5 
 
 Only `orm` is faster beyond the noise. The kernel takes another 590 µs of it, as before.
 
+## Attempts to break it
+
+Someone who did not write it compared the switch on and off: 80,000 generated requests over 290 random schemas, 130 statements with their audit records and statistics, 3,300 interleavings with their waits,
+and 70,000 searches beside unique keys that moved. That found [one bug](bugs/trigger-drops-a-flat-programs-table.md). It did not try faults of nodes, the feed's events or crowded chains.
+
 ## What we guessed wrongly
 
 - A profile of the quick build misleads, because nothing is inlined there.
