@@ -33,6 +33,14 @@ A paired backup reads its cluster's state thirty times a second, and a paired st
 
 It was written after the code, and found no fault. It fails without each of six safeguards. With three commits, closings and takeovers it has 15,086,374 states, and passed once. The simulator has no second site.
 
+## What a second engineer found
+
+About 85 step-downs under a recorded load of DDL, temporary tables, large transactions and looping procedures, most with a kill of a command, a tool, a node or a whole site. Also racing promotions, three paired sites, old disks, and forced takeovers, whose lists of lost commits were exact.
+The protocol held. The faults were all in who and where a site takes itself to be: [a copy of its disks](bugs/copy-stands-for-a-paired-site.md), [a rollout](bugs/rollout-closes-a-paired-site.md),
+[a mount point](bugs/step-down-beneath-a-mount-point.md), and a site that ended its pairing between its step-down and the takeover. The model has none of those.
+
+Not tried by that engineer: buckets, keys, spares, full disks, streaming consumers, and prepared transactions under load. Once, old disks were put back under a running tool, and the nodes kept joining again for a minute. The site was closed throughout, and the cause was not traced.
+
 ## What is left
 
 - Slots don't outlast a lost site, and a slot that is far behind holds a step-down up.

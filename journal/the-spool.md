@@ -18,8 +18,7 @@ token that its cluster has. Notes, fingerprints and claims still decide who may 
 
 ## What it costs
 
-Payday at 4,000 a second on three one-thread nodes, with assertions on, on four cores of a crowded machine. So only counts and CPU times mean anything, and **the cost at the peak is not measured.**
-`benchmarks/run unfollowed archived spooled` does that.
+Payday at 4,000 a second on three one-thread nodes, with assertions on, on four cores of a crowded machine. So only counts and CPU times mean anything.
 
 | For a transfer | Runs | Bytes logged | Nodes' µs | Stores' µs |
 |---|---|---|---|---|
@@ -29,6 +28,16 @@ Payday at 4,000 a second on three one-thread nodes, with assertions on, on four 
 | It is away, and all is spooled | 3 | 132 to 133 | 322 to 342 | 164 to 174 |
 
 While the backup is away the logs take 37% more bytes, and the stores keep about 36 bytes a transfer in each copy. The CPU that this takes is within the noise, of about 5%.
+
+**At the peak,** by `benchmarks/run unfollowed archived` on a quiet 32-core machine, three nodes, three runs each:
+
+| | Transfers a second | Nodes' µs |
+|---|---|---|
+| No backup | 132,639, 134,041, 136,271 | 163 to 167 |
+| A backup that keeps up, and reads its first rows | 125,395, 132,027, 132,218 | 165 to 172 |
+
+That is 1.5% between the medians, and 6.5% in the worst pair. **The cost at the peak while all is spooled is not measured.** The case `spooled` gave 128,957 to 139,143, but its backup left only once it had all rows,
+which under load was after the run. It now leaves before the load.
 
 **A stall that did not come again.** In 3 of 16 early runs with a cursor, all nodes waited 1.3 to 1.5 s once, within three seconds of the series' start. No lease was lost, and five runs without a cursor had none.
 The suspect was the announcement of a new cursor, which raises the schema version as DDL does. It is not that: with 2,400 clients, the nodes spent 2.5 to 2.9 s of CPU in the three seconds after a start,

@@ -105,6 +105,9 @@ class Faults:
             elif (event.action, event.target) == ("follow", "standby"):
                 self.archive = self.back_up(True)
                 self.early = shutil.copytree(self.archive, f"{self.archive}-early")
+            elif (event.action, event.target) == ("backup", "away"):
+                # Under load its first reading would outlast the run.
+                self.back_up(True, leaves=True)
             elif event.action in OF_PROCESSES and not self.victims.get(event.target):
                 self.victims[event.target] = [it for name in event.target.split("+") for it in self.find(name)]
         if actions & set(OF_LINKS):
@@ -203,7 +206,7 @@ class Faults:
             "flood": ("", lambda: self.flood(int(target), int(event.argument))),
             "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed, goes_first=True)),
             "compete": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed, goes_first=False)),
-            "backup": ("backup complete", lambda: self.back_up(target != "once", leaves=target == "away")),
+            "backup": ("backup complete", lambda: target == "away" or self.back_up(target != "once")),
             "follow": ("", lambda: self.notes.append(self.follow(target))),
             "add": ("stores added", self.add_stores),
             "time": ("", self.time_copies),

@@ -77,10 +77,8 @@ enum Command {
     /// Have a standby stop following and take writes, and say up to when it has the commits
     Promote(Logged<backup::Promote>),
     /// End a paired first site's writes, and leave it a standby once the place has every commit
-    #[command(hide = true)]
     StepDown(Logged<backup::StepDown>),
     /// List the changes that only this paired site has, after another took over without its step-down
-    #[command(hide = true)]
     LostCommits(Logged<backup::LostCommits>),
     /// Verify every tree, and the stores' copies against each other, while the cluster runs
     Check(Logged<operate::Check>),

@@ -130,9 +130,6 @@ shortcuts! {
     PatientTails = patient_tails, ON, Live;
     /// A recovery opens before it has read the lost pages, and keeps the outlines.
     LazyReplay = lazy_replay, ON, Live;
-    /// `--paired`, `tidepool step-down` and `lost-commits`: two sites swap roles in seconds, with no loss and no copy.
-    /// It is off until someone other than its author has tried to break it. See `journal/switchover.md`.
-    Switchover = switchover, OFF, AtStart;
     /// Pages are listed for their new homes after an epoch has opened, and a demotion waits for the slow node.
     OpenListing = open_listing, ON, Live;
 

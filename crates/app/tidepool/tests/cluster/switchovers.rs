@@ -47,7 +47,6 @@ impl Pair {
     /// A line that ends in `--to` or `--from` gets the place.
     fn command_on(&self, cluster: &Cluster, line: &str) -> Command {
         let mut command = cluster.tidepool(&crate::words(line));
-        command.env("TIDEPOOL_SHORTCUTS", "switchover=on");
         match &self.bucket {
             _ if !line.ends_with("--to") && !line.ends_with("--from") => {}
             Some(bucket) => return bucket.by(&bucket.address, command),
@@ -502,12 +501,17 @@ fn a_copy_of_a_sites_disks_does_not_stand_for_it() {
         assert!(fail(&mut pair.command_on(&copies[1], line)).contains("copies of a paired site"));
     }
     copies.iter().for_each(|copy| _ = succeed(&mut pair.command_on(copy, "backup --retire --to")));
+    eventually("the copy of the first site opens", || takes_writes(&copies[0]));
     succeed(&mut pair.command_on(&copies[1], "promote --accept-loss --from"));
     drop(tools);
-    let _tools = pair.tools();
+    let mut tools = pair.tools();
     pair.switch_to(1);
     pair.run(1, "INSERT INTO payments VALUES (1)");
     pair.await_answer(0, PAYMENTS, &["1".into()]);
+    for (site, tool) in tools.iter_mut().enumerate() {
+        succeed(&mut pair.command(site, "backup --retire --to"));
+        eventually("its tool ends with its pairing", || tool.has_ended());
+    }
 }
 
 #[test]

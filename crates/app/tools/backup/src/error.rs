@@ -171,8 +171,6 @@ pub enum Error {
     TooFar,
     #[error("this cluster has freed {0:?}, so it takes a new one to follow")]
     FreedTree(TreeId),
-    #[error("paired sites are not yet ready for use")]
-    SwitchedOff,
     #[error(
         "the sites are not paired. Give --paired to the first site's `backup --follow`, and then to the standby"
     )]

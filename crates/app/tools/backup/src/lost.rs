@@ -14,7 +14,6 @@ use tidepool_types::{Context, KeyOrder, Type, Value};
 use crate::Error;
 use crate::archive::Origin;
 use crate::large::Outcomes;
-use crate::pairing::expect_switch;
 use crate::patience::Patience;
 use crate::shipping::{merge, read_commits};
 use crate::target::{Stage, State, Target};
@@ -26,7 +25,6 @@ pub async fn lost_commits(
     cluster: ClusterOptions,
     mut print: impl FnMut(Json) -> std::io::Result<()>,
 ) -> Result<(), Error> {
-    expect_switch()?;
     let target = &Target::open(cluster, Patience::default()).await?;
     let Some(State { stage: Stage::Deposed { series, through: Some(after) }, .. }) =
         target.state().await?

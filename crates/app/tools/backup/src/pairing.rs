@@ -4,7 +4,7 @@
 //! [`Claim`], and has applied the series up to a [`Event::Takeover`] of its own. Neither file can be created twice.
 
 use serde::{Deserialize, Serialize};
-use tidepool_base::{ClusterId, Incarnation, Shortcut, Timestamp};
+use tidepool_base::{ClusterId, Incarnation, Timestamp};
 use tidepool_catalog::pairing_row;
 use tidepool_server::Fingerprint;
 
@@ -66,10 +66,6 @@ pub(crate) struct Report {
     pub newest_incarnation: Incarnation,
 }
 
-pub(crate) fn expect_switch() -> Result<(), Error> {
-    Shortcut::Switchover.is_on().then_some(()).ok_or(Error::SwitchedOff)
-}
-
 impl Pairing {
     pub async fn of(target: &Target) -> Result<Option<Pairing>, Error> {
         target.load(&pairing_row().key).await
@@ -77,7 +73,10 @@ impl Pairing {
 
     /// `None` too if the cluster is paired through another place.
     pub async fn through(target: &Target, archive: &Archive) -> Result<Option<Pairing>, Error> {
-        let Some(pairing) = Pairing::of(target).await? else { return Ok(None) };
+        let Some(pairing) = Pairing::of(target).await? else {
+            // The pairing may have been ended while this process ran.
+            return archive.anchor.get().map_or(Ok(None), |_| Err(Error::NotPaired));
+        };
         let name = Report::name(target).await?;
         match archive.get_sealed::<Report>(&name).await {
             Ok(None) if archive.anchor.get().is_some() => {
@@ -131,15 +130,22 @@ impl Pairing {
         if Pairing::is_copied(target).await? { Err(Error::CopyOfPairedSite) } else { Ok(()) }
     }
 
-    /// A copy leaves the original's file alone.
+    /// A copy leaves the original's file alone. A site that waits for its backup opens, unless another has taken over from it.
     pub async fn end(target: &Target, archive: Option<&Archive>) -> Result<(), Error> {
+        let mut may_open = true;
         if let Some(archive) = archive
-            && Pairing::through(target, archive).await?.is_some()
+            && let Some(pairing) = Pairing::through(target, archive).await?
             && !Pairing::is_copied(target).await?
         {
+            may_open = pairing.expect_no_successor(archive).await.is_ok();
             archive.delete_notice(&Report::name(target).await?).await?;
         }
-        target.store::<Pairing>(&pairing_row().key, None).await
+        target.store::<Pairing>(&pairing_row().key, None).await?;
+        if may_open {
+            let epoch = target.snapshot().await?.epoch();
+            target.patience.persist(async || Ok(target.operator.clear(epoch).await?)).await?;
+        }
+        Ok(())
     }
 
     pub async fn expect_no_successor(&self, archive: &Archive) -> Result<(), Error> {

@@ -132,6 +132,7 @@ impl Site<'_> {
                     shards.members.iter().map(|it| it.incarnation).max().unwrap_or_default();
                 let report = Report { series, through, newest_incarnation };
                 if let Err(error) = self.archive.replace_sealed(&name, &report).await {
+                    Pairing::of(self.target).await?.ok_or(Error::NotPaired)?;
                     tracing::warn!(%error, "cannot tell the first site how far this one has come");
                 }
                 last = report;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
 use crate::crossing::Crossing;
 use crate::history::LastNote;
-use crate::pairing::{Pairing, Report, expect_switch};
+use crate::pairing::{Pairing, Report};
 use crate::patience::Patience;
 use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::roles::{News, Site};
@@ -48,7 +48,7 @@ pub struct StandbyOptions {
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_STANDBY_MAX_DELAY", default_value = "30s")]
     max_delay: jiff::SignedDuration,
     /// Pair this site with the first, whose backup is given it too, so that they can swap roles
-    #[arg(long, env = "TIDEPOOL_STANDBY_PAIRED", hide = true)]
+    #[arg(long, env = "TIDEPOOL_STANDBY_PAIRED")]
     paired: bool,
 }
 
@@ -92,9 +92,6 @@ pub async fn standby(
     stop: &Rc<Cell<bool>>,
     announce: &dyn Fn(News),
 ) -> Result<(), Error> {
-    if options.paired {
-        expect_switch()?;
-    }
     let target = &Target::open(cluster, Patience::until(stop)).await?;
     let mut archive = Archive::open(&options.from, &options.key, false)?;
     archive.chosen.clone_from(&options.folder);

@@ -16,7 +16,7 @@ use tidepool_txn::closed_mark;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::{Archive, RETRY_PAUSE};
-use crate::pairing::{Event, Pairing, Report, expect_switch};
+use crate::pairing::{Event, Pairing, Report};
 use crate::patience::{Patience, USUAL_PATIENCE};
 use crate::roles::{APPLIER_KEY, POLL};
 use crate::take::Run;
@@ -40,7 +40,6 @@ type Answer = (Timestamp, Option<String>);
 
 /// Returns once the place has every commit. Can be run again if it is interrupted.
 pub async fn step_down(cluster: ClusterOptions) -> Result<(), Error> {
-    expect_switch()?;
     let target = &Target::open(cluster, Patience::default()).await?;
     Pairing::of(target).await?.ok_or(Error::NotPaired)?;
     let mut closed: Option<Instant> = None;

@@ -17,7 +17,7 @@ use crate::audit::Audit;
 use crate::history::Notes;
 use crate::moments::Clock;
 use crate::pace::Pace;
-use crate::pairing::{Pairing, Reign, expect_switch};
+use crate::pairing::{Pairing, Reign};
 use crate::patience::Patience;
 use crate::roles::{News, Site};
 use crate::shipping::Shipper;
@@ -48,7 +48,7 @@ pub struct BackupOptions {
     #[arg(long, env = "TIDEPOOL_FOLLOW")]
     follow: bool,
     /// With --follow, pair this site with the standbys that are given it too
-    #[arg(long, env = "TIDEPOOL_BACKUP_PAIRED", hide = true)]
+    #[arg(long, env = "TIDEPOOL_BACKUP_PAIRED")]
     paired: bool,
     /// With --follow, how often to read all rows again, which keeps a restore short
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_BACKUP_EVERY", default_value = "24h")]
@@ -64,7 +64,7 @@ pub struct BackupOptions {
     #[arg(long, env = "TIDEPOOL_BACKUP_RETIRE")]
     pub retire: bool,
     /// With --retire, end the site's pairing even if this is not its place, as when that is lost
-    #[arg(long, env = "TIDEPOOL_BACKUP_UNPAIR", requires = "retire", hide = true)]
+    #[arg(long, env = "TIDEPOOL_BACKUP_UNPAIR", requires = "retire")]
     unpair: bool,
     /// The share of busy nodes' time that reading the rows may take. Of idle ones it takes more
     #[arg(long, env = "TIDEPOOL_BACKUP_PERCENT", default_value_t = 10)]
@@ -142,15 +142,11 @@ pub async fn backup(
     stop: &Rc<Cell<bool>>,
     announce: &dyn Fn(News),
 ) -> Result<(), Error> {
-    let is_paired = options.paired && options.follow;
-    if is_paired {
-        expect_switch()?;
-    }
     let mut archive = Archive::open(&options.to, &options.key, true)?;
     archive.outlasts_outages = options.follow;
     let patience = if options.follow { Patience::until(stop) } else { Patience::default() };
     let (target, archive) = (&Target::open(cluster, patience).await?, &archive);
-    if is_paired {
+    if options.paired && options.follow {
         Pairing::expect_no_other(target, archive).await?;
     }
     let site = Site { target, archive, stop, announce };

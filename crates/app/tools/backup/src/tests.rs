@@ -157,7 +157,12 @@ async fn a_time_is_found_though_the_clock_was_wrong_for_a_while() {
         for wanted in [3510, 14_510] {
             assert_eq!(place.through(Wish::At(time(wanted))).await.unwrap() as i64, wanted - 10);
         }
-        assert!(matches!(place.through(Wish::At(time(9000))).await, Err(Error::NoMoment { .. })));
+        let Err(Error::NoMoment { nearest, .. }) = place.through(Wish::At(time(9000))).await else {
+            panic!("it was not refused for want of a moment");
+        };
+        let (before, after) = nearest.split_once(" and ").unwrap();
+        assert!(place.through(Wish::At(before.parse().unwrap())).await.unwrap() <= 6000);
+        assert!(place.through(Wish::At(after.parse().unwrap())).await.unwrap() >= 12_000);
     }
 }
 
