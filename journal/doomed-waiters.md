@@ -21,3 +21,5 @@ Six nodes on four busy cores, a debug build, round trips of 5.3 ms, and one run 
 | A version column | 15; 17 | 2; 14 |
 
 A winner must read after the last commit, and its transaction takes about ten round trips, which allows 18.
+
+Someone else then put six waiters behind one holder, in 169 pairs of spellings. All heard the same with the switch on and off.

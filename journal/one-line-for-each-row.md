@@ -29,7 +29,10 @@ At 5 ms, with the switch taking turns within one run of `one-row-mixed`, the pip
 It was 1.01 alone, 1.00 in `payday-interactive hot=50` and 0.93 in `payday hot=50`. Turns without a change gave 0.84 to 1.07.
 
 **What shows.** An independent test saw a second connection find the row changed while an answered UPDATE held it, in 1 look of 182. A handover always allowed that, for a shorter time.
-Its other checks found nothing: 40 spellings under pauses and kills, and 36 stalled requests against PostgreSQL.
+It also used the row as a mutex beside 40 pipelined writers, with kills, and lost no update.
+
+**Interactive clients alone,** 24 at 5 ms, had the last release's rate with the switch on or off, for an increment first or last, in a trigger, or with RETURNING. FOR UPDATE and a read of the row fell from 23 a second to 19, also
+either way. Each has one statement that is answered from memory, which now waits for [a confirmation](clocks-that-stop.md). We take that to be the cause, but did not show it.
 
 **Wrong guess.** That the idle trips were the loss. Taking them out gained a tenth, and the rest was the convoy.
 
