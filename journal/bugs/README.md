@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 923: 894 fixed, 9 refused, 7 left, 13 no bug.
+Of 924: 895 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -149,6 +149,7 @@ Of 923: 894 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
 | promise | [A clone that was moved in its upgrade took the original's place](moved-clone-took-the-place.md) | fixed |
 | promise | [A backup to another machine's directory of the same name waited as a spare](namesake-directory-passes-for-a-spare.md) | fixed |
+| promise | [After a switchover, the new site's backup could be refused its place](new-site-lacks-the-last-note.md) | fixed |
 | promise | [A waiter for a large prepared transaction had no blocker](prepared-writer-blocked-without-a-name.md) | fixed |
 | promise | [A copy on which an upgrade was rehearsed took the running original's place](rehearsed-upgrade-took-the-place.md) | fixed |
 | promise | [A restore to a moment ended seconds early, without a word](restore-at-a-moment-when-the-backup-was-down.md) | fixed |

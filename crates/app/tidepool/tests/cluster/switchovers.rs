@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
+use tidepool_base::Epoch;
+use tidepool_server::Operator;
 use tidepool_testbed::postgres::{NoTls, SimpleQueryMessage};
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, sqlstate, succeed};
 
-use crate::archives::{clone_of, stop};
+use crate::archives::{clone_of, operator_of, stop};
 use crate::backups::{BOOKS, files};
 use crate::standby::{Bucket, eventually_has};
 use crate::takeovers::standing_by;
@@ -545,4 +547,19 @@ fn a_step_down_waits_for_a_volume_that_is_away() {
     succeed(&mut pair.command(1, "promote --from"));
     pair.run(1, "INSERT INTO payments VALUES (1)");
     pair.await_answer(0, PAYMENTS, &["1".into()]);
+}
+
+/// A recovery between a segment's reading and its note puts that in a later epoch than the series shows.
+#[test]
+fn the_new_site_leaves_room_for_the_old_ones_last_epochs() {
+    let pair = Pair::small();
+    let _tools = pair.tools();
+    let (operator, runtime) =
+        (operator_of(&pair.sites[0]), tokio::runtime::Runtime::new().unwrap());
+    let epoch = |operator: &Operator| runtime.block_on(operator.snapshot()).unwrap().epoch();
+    runtime.block_on(operator.skip_epochs(Epoch(100))).unwrap();
+    eventually("the epoch has changed", || epoch(&operator) > Epoch(100));
+    let last = epoch(&operator);
+    pair.switch_to(1);
+    assert!(epoch(&operator_of(&pair.sites[1])).0 > last.0 + 10);
 }

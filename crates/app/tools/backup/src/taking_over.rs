@@ -24,7 +24,7 @@ use crate::stepping_down::{HANDOVER_KEY, hand_over};
 use crate::target::{Position, Stage, State, Target, stored_as};
 use crate::{BackupOptions, Error, history, slots, survey};
 
-/// So that a lost site which still runs does not soon get ahead.
+/// The old site may have gone through more epochs than the series shows.
 const EPOCH_MARGIN: u32 = 64;
 /// More than a sequence gives in a second.
 const VALUES_PER_SECOND: u64 = 2_000_000;
@@ -312,11 +312,13 @@ async fn prepare_to_open(
         return Ok(None);
     }
     pass_incarnations(target, position.newest_incarnation).await?;
-    let mut spent = position.through.epoch();
+    // The last note is committed after its segment was read, and a recovery may have come between.
+    let noted = end.note.map(|it| it.committed).filter(|&it| it < Timestamp::MAX);
+    let mut last = noted.map_or(position.through, |it| it.max(position.through));
     if claim.is_forced {
-        let reaches = survey::all(archive).await?.into_iter().map(|it| it.reach().1.epoch());
-        spent = Epoch(reaches.fold(spent, Ord::max).0 + EPOCH_MARGIN);
+        last = survey::all(archive).await?.iter().map(|it| it.reach().1).fold(last, Ord::max);
     }
+    let spent = Epoch(last.epoch().0 + EPOCH_MARGIN);
     while target.snapshot().await?.epoch() <= spent {
         target.patience.persist(async || Ok(target.operator.skip_epochs(spent).await?)).await?;
         sleep(POLL / 10).await;
