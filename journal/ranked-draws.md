@@ -80,10 +80,10 @@ We did not time the ranks and the new stocks apart there.
 |---|---|---|
 | Timestamps, rounds, and its share of the pages | 47 ns | 140 ns |
 | And a draw | 317 ns | 556 ns |
-| And a rank on two accounts, one of them among 256 busy ones | not timed | 1.63 and 1.79 µs |
+| And a rank on two accounts, one of them among 256 busy ones | not timed | 1.63, 1.79 and 2.16 µs |
 
 `Ranks` by itself takes 103 to 129 ns for such a commit, with 1,400 at a time arriving in a random order. So the ordering is far beyond 700,000 a second, but **the whole thread is not shown to be**:
-it did 600,000 on the busy machine. Its profile has `Ranks` missing the processor's cache, which the other 23 nodes share there. If a quiet machine confirms that figure, halve the array, and send a shard's ranked commits as one message.
+it did 460,000 to 610,000 on the busy machine. Its profile has `Ranks` missing the processor's cache, which the other 23 nodes share there. If a quiet machine confirms that figure, halve the array, and send a shard's ranked commits as one message.
 
 - **Clients** are already kept from it where its node has threads to spare.
 - **The shared log** takes at most 300 commits a tick, and only while all shards have few. So it is idle whenever ordering is busy.
