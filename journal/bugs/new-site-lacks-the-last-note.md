@@ -3,7 +3,7 @@
 Area: backups. Kind: promise. Outcome: fixed.
 
 The test that kills at each step failed once on a crowded machine: after a node's death in one step-down, the new site's backup never answered again. The cause is inferred from the stores' epochs, since the tool's log was not kept.
-Killing a node in each step-down then gave the refusal twice in 48 pairs of sites, and never in 57 with the fix. That is too rare to prove the fix.
+Killing a node in each step-down then gave the refusal twice in 36 pairs of sites, and never in 57 with the fix. That is too rare to prove the fix.
 
 **Cause.** The last segment's note was committed after a recovery, in a later epoch than the segment's end. The new site moved only above that end, so it seemed to lack the note.
 
