@@ -41,3 +41,7 @@ After an UPDATE of 1.5 million rows it was closed for 0.27 s. Keeping the outlin
 One campaign with caches of 2 MiB on starved cores gave no verdict, because a spilling DELETE took over 50 s. That was not traced. The simulator raised one false alarm: its checker took a repeated retirement for one in doubt, though the first had reached a quorum.
 
 **Open.** A write above the watermark whose page all stores have lost still keeps the cluster closed, and a pending one holds all logs until its table is dropped.
+
+**Evictions in a row.** On a quiet 32-core machine, five nodes took 12,000 transfers a second, and one was stopped for 450 ms every 2.5 s. In three runs of 32 s each way, the whole rate was kept.
+The p99 of the worst second was 341 to 383 ms at the first eviction and 483 to 551 at the tenth. With an eager replay it was 371 to 419, and 570 to 689.
+`killed-uncached` and the demotion with 7 GiB ran beside those, and met their time limit before they had a result. So neither goal is shown at its full size.
