@@ -46,7 +46,7 @@ fn limit_bytes(options: &NodeOptions) -> usize {
 }
 
 /// What the limit leaves beside the cache.
-fn room_bytes(options: &NodeOptions) -> usize {
+pub(super) fn room_bytes(options: &NodeOptions) -> usize {
     let limit_bytes = limit_bytes(options);
     limit_bytes.saturating_sub(options.cache_mib.get().saturating_mul(1 << 20)).max(limit_bytes / 4)
 }
