@@ -148,12 +148,9 @@ fn a_seed_with_sql_sends_the_same_bytes_at_any_time_of_day() {
     assert_eq!(first.lines().zip(second.lines()).find(|(a, b)| a != b), None);
 }
 
-/// A known issue, not traced. These seeds show it only while nothing changes their course.
+/// A known issue, not traced. This seed shows it only while nothing changes its course.
 #[test]
 #[should_panic(expected = "progress in spite of a cut")]
 fn commits_go_on_beside_a_cut_between_two_zones() {
-    assert_all_pass(2, |case| match case {
-        0 => Shape::draw(7_101_425, Some(Stack::Full)),
-        _ => Shape::draw(7_100_007, Some(Stack::Full)).with_chains(),
-    });
+    assert_all_pass(1, |_| Shape::draw(7_202_323, Some(Stack::Full)));
 }
