@@ -28,7 +28,7 @@
 - Once, on starved cores and under constant DDL, [a hot row's holder stood for 10 s](audits/mechanisms-of-0.6.md#every-failure) and showed no wait. It may have waited for the catalog with its locks.
 - Seed 7081 of the wide interleavings names another blocker. One transaction holds a row FOR KEY SHARE and another FOR SHARE, and a third changes a unique column of it. PostgreSQL says that it waits for the first,
   and tidepool for the second. It must outwait both. Perhaps it asks for the weaker lock first, which only FOR SHARE keeps out. That was not traced.
-- Of about 2,400 fresh seeds of `--stack full`, two failed in new ways, and neither was traced. In 7201284 a commit got 53100 when the checker saw no lack of space, before any eviction.
+- Of about 2,400 fresh seeds of `--stack full`, two failed in new ways, and neither was traced. In 7201284 a commit got 53100 when the checker saw no lack of space, before any eviction. So did seed 355, on an earlier build.
   In 7201896 a `Rewind` waited for 1.5 s, which the checker found no reason for.
 - The stall beside a cut between two zones may come of the voters dropping one of their number, which then can't return across the cut. Seed 7202323 shows the stall.
 
