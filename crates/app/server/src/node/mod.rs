@@ -346,7 +346,7 @@ fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     let page_bytes = (cache_mib - overhead_mib).saturating_mul(1 << 20) / 5 * 4;
     node.cache.cache_bytes = page_bytes / threads;
     // Pending writes lie beside the cache, and are copied several times on their way into a leaf.
-    let pending_bytes = memory::room_bytes(options) / 8 / threads;
+    let pending_bytes = memory::room_bytes(options) / 32 / threads;
     node.cache.max_pending_bytes = node.cache.max_pending_bytes.min(pending_bytes);
     node.cache.deltas_per_image = options.deltas_per_image.into();
     node.cache.checkpoint_lag = Duration::from_secs(options.checkpoint_seconds.into());
