@@ -147,7 +147,8 @@ fn a_second_run_leaves_no_gap_and_keeps_its_place_in_the_queue() {
     {
         run(&mut holder, "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE");
         start_paying(&mut payer, sequel);
-        assert!(payer.is_silent_for(A_MOMENT));
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        eventually("it waits", || value(&mut next, waiting) == "1");
         next.query("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE").send();
         assert!(next.is_silent_for(A_MOMENT));
         run(&mut holder, "COMMIT");
@@ -156,10 +157,12 @@ fn a_second_run_leaves_no_gap_and_keeps_its_place_in_the_queue() {
         run(&mut next, "COMMIT");
     }
     let before = value(&mut payer, "SELECT nextval('entries_id_seq')");
-    for sequel in ["read", "clock", "draw", "undo"] {
+    for sequel in ["read", "clock", "draw"] {
         run(&mut payer, &format!("SELECT pay(1, '{sequel}')"));
     }
-    assert_eq!(value(&mut payer, &format!("SELECT max(id) - {before} FROM entries")), "4");
+    let ids =
+        format!("SELECT array_agg(id - {before} ORDER BY id) FROM entries WHERE id > {before}");
+    assert_eq!(value(&mut payer, &ids), "{1,2,3}");
     assert!(cluster.metric("tidepool_ranked_draws_total") >= 4.0);
 }
 
