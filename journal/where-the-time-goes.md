@@ -66,3 +66,8 @@ The busiest fee row is in 2.2% of the transfers. While it is held for a round tr
 **The audit** reads 45 million rows in 2.7 s, which is far from its limit, but too short to matter.
 
 So the next gains are in how nodes coordinate: fewer trips in a row for an ordered id, no retiring of the tail's leaves, and increments that overlap in open transactions. Less CPU would probably do little for these rates.
+
+## Again, for `d277e0fb`
+
+**The question.** Since then ids are ordered at the coordinator, the tail's leaves stay, admission follows the local queue, demotions are cheap, and commits are not forwarded over dear hops.
+At the target's size, what are the rate and the wait now, and what do the nodes wait for? Only separate machines can say, for the reasons above. It takes the same cluster, for about six minutes.
