@@ -6,6 +6,7 @@ The smallest cluster that can is the target's 24 nodes of 8 cores, with 6 stores
 
 **The answer: they wait, and the target is missed.** With the target's 5,000 connections `d6ca74a0` did 81,800 transfers a second of the 150,000 offered, on shards that ran a fifth of the time.
 With 24,000 it did 147,000, but seconds behind its schedule. A statement at a time, it did 11,200.
+[A second run](#again-for-d277e0fb), after the redesign, did only 23,700, but its load had failed in part, so the two can't be compared.
 
 ## The table, for `d6ca74a0`
 
@@ -71,3 +72,62 @@ So the next gains are in how nodes coordinate: fewer trips in a row for an order
 
 **The question.** Since then ids are ordered at the coordinator, the tail's leaves stay, admission follows the local queue, demotions are cheap, and commits are not forwarded over dear hops.
 At the target's size, what are the rate and the wait now, and what do the nodes wait for? Only separate machines can say, for the reasons above. It takes the same cluster, for about six minutes.
+
+**The answer: the run went wrong, and the question is still open.** With 5,000 connections it did 23,730 transfers a second, and with 24,000 it did 51,088. The nodes waited for locks.
+That is far below `d6ca74a0`. It may be a regression, but one run can't say so, because these things differed too:
+
+- **About 5 million accounts were missing.** During the load, several stores did not answer for a moment. Three nodes were evicted, and the cluster was closed for 6 s. The three loaders that used them then gave up with 23505,
+  evidently on repeating a COPY whose outcome was unknown (08007). The job went on. By the count of COPYs, about a fifth of the transfers named an account that did not exist, and so updated no row there.
+- **The machines were slower.** An idle round trip took 2 ms, against 1.3. The hosts stole 22% of the nodes' cores' time, against 15% and 9%. That is 8 to 83% of the time that a node wanted.
+  Just before the load, [the null program](../benchmarks/null/null.c) carried all of 150,000 a second for 10 s, with a typical wait of **23 ms and a p99 of 110**, while 5 to 72% was stolen. Last time an earlier version of it had 12 and 30.
+
+The run took 37 core-hours. Its queues drained so slowly that it met the time limit that we had set. So **the run of a statement at a time and the full audit are missing, and so are the records of 9 nodes and 2 stores.**
+
+### The table
+
+The cluster and the flags were as above. On the median machine, one stream carries 170 MB/s. The median store's disk writes 248 MB/s, and syncs in 1.1 ms.
+Rates and a transfer's waits are those of all 12 loaders. The other rows are of the 15 nodes and 4 stores that left a record, and the limits are scaled to 24 and 6.
+For transfers, the shares, SQL's waits and the traffic cover the 60 s of the offer, without the drain.
+
+| | Load | Pipelined, 5,000 connections (the target) | Pipelined, 24,000 connections |
+|---|---|---|---|
+| **Took,** s | **15.7**, for about 25 million | **115.4**, at 23,730 a second (worst second 11,882), 102 unknown | **122.3**, at 51,088 a second (worst second 14,950), 10,364 unknown |
+| **Limit,** s | **6.6** | **13** | **2.6** |
+| How the limit is counted | network: 7.7 GB / 1.2 GB/s | connections: 9 M × 7 ms / 5,000 | connections: 9 M × 7 ms / 24,000 |
+| **Half, 90% and all** of the nodes had finished, s | 13.0, 14.2, 14.9 | 114.1, 115.4, 115.4 | 117.3, 121.8, 122.3 |
+| **A transfer:** typical, slowest 1%, longest, ms |  | 21,021, 53,674, 111,673 | 12,009, 41,845, 101,974 |
+| Its limit, ms |  | 7 = 3 idle trips and a sync | 7 = 3 idle trips and a sync |
+| **Nodes:** their cores' time | computing 7%, sending 13%, on disk 0%, stolen 10%, waiting 71% | computing 10%, sending 20%, on disk 0%, stolen 22%, waiting 47% | computing 15%, sending 20%, on disk 0%, stolen 23%, waiting 42% |
+| **Stores:** their cores' time | computing 6%, sending and writing 40%, on disk 6%, stolen 8%, waiting 40% | computing 8%, sending and writing 37%, on disk 7%, stolen 21%, waiting 26% | computing 9%, sending and writing 42%, on disk 8%, stolen 11%, waiting 30% |
+| **Loaders:** their cores' time | computing 1%, sending 3%, on disk 0%, stolen 4%, waiting 92% | computing 2%, sending 12%, on disk 0%, stolen 14%, waiting 71% | computing 4%, sending 14%, on disk 0%, stolen 14%, waiting 68% |
+| Nodes' shards | the median ran 12%, the busiest 22%; 1% without a core | the median ran 19%, the busiest 26%; 7% without a core | the median ran 25%, the busiest 36%; 10% without a core |
+| Nodes' CPU for a transfer, µs |  | 1,136 | 724 |
+| **What SQL waited for** | read 41%, snapshot 31%, log 17%, commit before its log 10% | lock 86.9, commit before its log 16.0, log 13.0, sequence 10.7, admission 0.1 ms | lock 172.6, commit before its log 30.7, sequence 23.8, log 15.3, admission 2.4 ms |
+| Stores' time in syncs of the log; the busiest's | 28%; 30% | 69%; 72% | 66%; 68% |
+| The median node sent, a second | 3,834 packets, 62.6 MB | 16,573 packets, 3.9 MB | 23,526 packets, 7.2 MB |
+| A round trip beside it, the drain included: typical, slowest 1%, ms | 3.4, 43.7 | 4.6, 42.2 | 5.1, 58.9 |
+| **Why the last were last** | n6: a slower machine (×0.77, 29% stolen)<br>n17: more work (×1.4) | n9: a fault: demoted, a slower machine (×0.27, 83% stolen)<br>n21: a slower machine (×0.65, 57% stolen) | n9: a fault: demoted, a slower machine (×0.25, 83% stolen)<br>n1: waiting for others (lock 179.8, commit before its log 33.3 ms) |
+| Outcome | **failed** on 3 loaders of 12 | stored transfers equal acknowledged ones | stored transfers equal acknowledged ones |
+
+### What it says
+
+**A queue for locks grew until it held most of the connections.** With 5,000, the rate fell steadily from 41,000 a second to 12,000. A transfer's wait for locks rose from 46 ms to 162, while its commit's fell from 35 to 24.
+With 24,000, the rate fell from 132,000 in the warm-up to 34,000, and the wait for locks rose from 64 ms to 349. Stolen time rose only from 39 to 45% of what was wanted, and from 34 to 38%.
+After the offer, the queue took about a minute to drain. The unknown outcomes are probably clients that gave up after 60 s. The 15 nodes then committed 30 to 330 transfers a second, with 0.6 to 1 handovers for each, so rows were going from one holder to the next.
+Transfers that add to a fee or a branch waited longest: their p99 was 75 s, against 54 for all. The records don't name the rows.
+
+**The missing accounts may be the cause.** In both runs 76% of the commits got an early timestamp, which is about the share of transfers whose accounts both existed.
+Our guess is that the others can't be ranked, and lock a busy row that the rest would share. [A mix of sharers and a chain](ranked-draws.md#what-failed) is known to be slow.
+If so, it is a real cliff, since applications do update rows that are not there. If not, the ordinary workload collapses on slow machines. Neither has been tested.
+
+**Even without the locks, the target would be missed here.** The other waits come to 40 ms with 5,000 connections, and 150,000 a second allow 33. The null program's mean was 30, with the client's trip.
+
+**Some waits did shrink,** though at a third of the rate, which proves little. With 24,000 connections, admission took 2.4 ms, against 24.4. A transfer came to under 0.002 retired leaves on average.
+The wait for the sequence grew from 3.2 ms to 23.8, as a ranked draw is a trip to the coordinator. Four nodes were demoted, eight times in all, and the three sharpest dips of that run came with demotions.
+
+### What to do next
+
+1. Find the queue on one machine. Run `many-machines` for a minute with all accounts, and again with a ninth of them deleted, each with `ranked_draws` on and off. Run `d6ca74a0` beside them.
+2. Let `workload load` take a collision after an unknown outcome as success. Let `breakdown` stop after a failed load, write its record after each phase, and bound a drain.
+3. Find out why a load makes the stores fall silent, and why the evictions closed the cluster for 6 s.
+4. Then repeat this run, with both releases on the same machines. **Until then, nothing shows that the redesign is faster at the target's size.**
