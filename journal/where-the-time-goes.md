@@ -118,7 +118,11 @@ Transfers that add to a fee or a branch waited longest: their p99 was 75 s, agai
 
 **The missing accounts may be the cause.** In both runs 76% of the commits got an early timestamp, which is about the share of transfers whose accounts both existed.
 Our guess is that the others can't be ranked, and lock a busy row that the rest would share. [A mix of sharers and a chain](ranked-draws.md#what-failed) is known to be slow.
-If so, it is a real cliff, since applications do update rows that are not there. If not, the ordinary workload collapses on slow machines. Neither has been tested.
+If so, it is a real cliff, since applications do update rows that are not there. If not, the ordinary workload collapses on slow machines.
+
+**Missing accounts are enough to cause such a queue on one machine.** `workload` ran for 25 s on 6x1 with `accounts=20000 hot=50 skew=50 clients=400` and round trips of 10 ms, once each, on a busy machine.
+With all accounts it did 5,848 a second at a p99 of 91 ms. After `DELETE FROM accounts WHERE id % 6 = 5 AND id > 1000` it did 653 at 12.6 s, and 698 at 6.7 s with `ranked_draws` off.
+So the cliff is real, and is not the ranks'. Those two runs fail their audits, since the deletion takes money away. That does not show that the run on separate machines had no other cause.
 
 **Even without the locks, the target would be missed here.** The other waits come to 40 ms with 5,000 connections, and 150,000 a second allow 33. The null program's mean was 30, with the client's trip.
 
@@ -127,7 +131,7 @@ The wait for the sequence grew from 3.2 ms to 23.8, as a ranked draw is a trip t
 
 ### What to do next
 
-1. Find the queue on one machine. Run `many-machines` for a minute with all accounts, and again with a ninth of them deleted, each with `ranked_draws` on and off. Run `d6ca74a0` beside them.
+1. Find why an update of a missing row makes its transfer exclude others, and end that. Then run `many-machines` for a minute, with `d6ca74a0` beside it.
 2. Let `workload load` take a collision after an unknown outcome as success. Let `breakdown` stop after a failed load, write its record after each phase, and bound a drain.
 3. Find out why a load makes the stores fall silent, and why the evictions closed the cluster for 6 s.
 4. Then repeat this run, with both releases on the same machines. **Until then, nothing shows that the redesign is faster at the target's size.**
