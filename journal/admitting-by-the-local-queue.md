@@ -67,6 +67,17 @@ and a flood's transactions stayed twice as long as intended. The model had no su
 | The flood on 24x1, by turns: rate; p99 | control 1.04; 1.13 | 1.06; 0.70 | 29% |
 | The same, in separate runs: a second; modest p50 | 4,840; 5.4 s | 5,248 and 5,314; 9.5 s | 44 to 49% |
 
-**It is on,** for its gain at long round trips, and because no flood lost by it on a quiet host. But the flood on 24x1 has still not met one with the switch on, so the old rule stays behind the switch until it has.
+**It is on,** for its gain at long round trips, and because no flood lost by it on a quiet host. The old rule was kept behind the switch until the flood on 24x1 had met one, [as it now has](#the-flood-on-a-quiet-host).
 
 **What every busy run shows.** A modest client that sends ten a second stops pausing once a transaction takes over 100 ms. It then counts as greedy, and waits for seconds, under either rule.
+
+## The flood on a quiet host
+
+The release build of `d277e0fb` ran the flood's command above, off and on in turn. The cores waited for the host's for under 0.4 s in each run, and every audit passed.
+
+| | A second | p99 in ms | Modest clients' p50 (p99) in ms |
+|---|---|---|---|
+| Off | 16,800; 15,770; 15,132 | 282; 323; 699 | 10.6 (42); 10.1 (51); 10.1 (60) |
+| On | 17,046; 16,066; 16,098 | 285; 303; 300 | 10.1 (39); 10.4 (45); 10.5 (42) |
+
+The switch costs neither rate nor waits here. The modest clients sent 223 to 230 a second with it, and 243 to 246 without. That difference was not traced.

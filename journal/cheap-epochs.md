@@ -31,3 +31,5 @@ A share in proportion to a node's speed was not built: a transfer waits for the 
 **An open cluster is not yet a quick one.** In those runs the longest wait around the demotion *rose*, from 0.54 s to 0.97. The slow node spent its few milliseconds on shedding pages, while every load of one waited for its answer to a search.
 It now lists first, and sends a page along with such an answer.
 In two further runs the longest wait was 0.54 and 0.69 s. They were closed for 4.9 ms, and for 99: the node may be stopped between the two barriers, and both still wait for it.
+
+**`demoted-large-cache` has no result yet,** so the closure with 7 GiB in each cache is not measured. It loads ten times the history of [`killed-uncached`](lazy-replay.md), whose load took 230 s on a busy host.

@@ -32,3 +32,27 @@ The machine's cores waited for the host's for 4.3, 3.9 and 1.2 s in all during t
 **`orm` is slower.** Each of its new runs is below each of the old ones. A transfer sends about four more frames, and takes 12% more of the nodes' CPU. They are [confirmations of its two UPDATEs](clocks-that-stop.md#receipts).
 
 A queue's taker may now take one more round trip. `outbox` doesn't show it, in its rate or in its frames.
+
+## From `abadae80` to `d277e0fb`
+
+The same command and method, under the later one's runner. Every audit passed. The cores waited for the host's for 6.0, 4.3 and 0.7 s in the old build's runs, and for 3.5, 1.7 and 0.5 s in the new one's.
+
+| A second (p99 in ms) | `abadae80` | `d277e0fb` | Change of the median |
+|---|---|---|---|
+| `payday` | 104,763 (22); 105,599 (21); 114,342 (20) | 111,309 (14); 113,095 (14); 121,372 (14) | +7%, within the range |
+| `payday-interactive` | 34,824 (16); 33,760 (17); 35,760 (15) | 34,387 (18); 34,630 (16); 37,518 (15) | -1%, within the range |
+| `orm` | 14,953 (14); 15,199 (14); 16,048 (14) | 15,793 (14); 16,889 (13); 16,838 (13) | +11% |
+| `journal` | 40,611 (21); 40,417 (21); 41,812 (20) | 41,229 (20); 44,455 (19); 45,432 (19) | +9% |
+| `outbox` | 17,308 (19); 17,989 (18); 18,417 (18) | 17,706 (19); 18,570 (18); 19,686 (17) | +3% |
+| `other-stamps` | 38,789 (25); 39,577 (25); 39,753 (25) | 39,120 (26); 38,353 (29); 39,720 (28) | -1%, within the range |
+
+| The nodes' µs (user + kernel) | `abadae80` | `d277e0fb` |
+|---|---|---|
+| `payday` | 136 + 50; 136 + 50; 125 + 46 | 132 + 47; 129 + 46; 118 + 44 |
+| `payday-interactive` | 304 + 237; 313 + 240; 289 + 228 | 311 + 240; 306 + 234; 284 + 217 |
+| `orm` | 796 + 597; 787 + 598; 743 + 565 | 707 + 595; 658 + 561; 666 + 555 |
+| `journal` | 352 + 108; 352 + 111; 354 + 102 | 335 + 108; 320 + 103; 313 + 100 |
+| `outbox` | 671 + 413; 653 + 400; 662 + 380 | 651 + 404; 637 + 388; 622 + 381 |
+| `other-stamps` | 288 + 174; 284 + 175; 275 + 167 | 290 + 176; 287 + 179; 282 + 166 |
+
+No rate lost over 5%. The p99 of `other-stamps` is a tenth higher, and `orm` still sends 18 frames. The host grew quieter as the runs went on, and the new build ran second in each pair, so the gains may be a little flattered.

@@ -45,3 +45,7 @@ One campaign with caches of 2 MiB on starved cores gave no verdict, because a sp
 **Evictions in a row.** On a quiet 32-core machine, five nodes took 12,000 transfers a second, and one was stopped for 450 ms every 2.5 s. In three runs of 32 s each way, the whole rate was kept.
 The p99 of the worst second was 341 to 383 ms at the first eviction and 483 to 551 at the tenth. With an eager replay it was 371 to 419, and 570 to 689.
 `killed-uncached` and the demotion with 7 GiB ran beside those, and met their time limit before they had a result. So neither goal is shown at its full size.
+
+**At full size, the goal is still not shown.** `benchmarks/run killed-uncached --shape 3x1 --no-system-calls` ran once at `d277e0fb`, alone on 32 cores. The host was busy: the cores waited 161 s for it in a run of 323 s, and it kept 6% of the measured time.
+The cluster was closed for 145 ms, 64 transfers were unknown, and the audit passed. But it served only 6,400 to 8,200 of the 12,000 offered a second *before* the death, with a p99 of 1.8 to 2.4 s.
+The death's second had 2,626, the next four about 5,000, and the longest wait grew to 8.5 s. So the waits measure a backlog. The load alone takes 230 s; try again at a lower rate.

@@ -31,6 +31,23 @@ its last commit must be told 08007, and only a refusal that answers a request ca
 with a backup and a slot, with one node or one store, with paused and killed processes, two builds at once, and successors that fail. None lost a commit, and none left one in doubt without a fault.
 They found that a paired site took the rollout for a full stop, and stayed closed while its backup was away. A node now passes its clearance on.
 
+## The pause
+
+The release build of `d277e0fb` went there and back on a quiet 32-core machine, in two runs. The other build was a copy whose digest `sed` had replaced. The caches held little: 100,000 accounts, and the run's own transfers.
+
+```sh
+tidepool up --nodes 24 --threads 1 --port 6433 && tidepool workload load --accounts 100000
+tidepool workload run --endpoints 127.0.0.1:6433-6456 --clients 480 --rate 50000 --warmup-seconds 2 --seconds 26 &
+for program in ./other tidepool; do sleep 6; $program rollout --dir "$TIDEPOOL_DIR"; done
+```
+
+| Longest wait there | And back | Unknown or failed | Audit | The cores' wait for the host |
+|---|---|---|---|---|
+| 392 ms | 418 ms | 0 | Passed | 0.2 s |
+| 428 ms | 476 ms | 0 | Passed | 1.0 s |
+
+The goal was under a second. Each rollout took 3 to 4 s, and was followed within three seconds by another wait of 128 to 164 ms, which was not traced.
+
 ## What is left
 
 - Of two commands that roll out the same build at once, one may fail with a closed link.

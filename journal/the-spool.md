@@ -36,8 +36,11 @@ While the backup is away the logs take 37% more bytes, and the stores keep about
 | No backup | 132,639, 134,041, 136,271 | 163 to 167 |
 | A backup that keeps up, and reads its first rows | 125,395, 132,027, 132,218 | 165 to 172 |
 
-That is 1.5% between the medians, and 6.5% in the worst pair. **The cost at the peak while all is spooled is not measured.** The case `spooled` gave 128,957 to 139,143, but its backup left only once it had all rows,
+That is 1.5% between the medians, and 6.5% in the worst pair. The case `spooled` gave 128,957 to 139,143, but its backup left only once it had all rows,
 which under load was after the run. It now leaves before the load.
+
+**While all is spooled,** one run of `benchmarks/run unfollowed spooled --shape 3x8 --no-system-calls` at `d277e0fb` showed no cost: 133,344 a second without a backup and 138,497 with one away, both with a p99 of 31 ms.
+The nodes took 150 and 145 µs, the cores waited 0.5 s for the host, and both audits passed. The spool's size was not read.
 
 **A stall that did not come again.** In 3 of 16 early runs with a cursor, all nodes waited 1.3 to 1.5 s once, within three seconds of the series' start. No lease was lost, and five runs without a cursor had none.
 The suspect was the announcement of a new cursor, which raises the schema version as DDL does. It is not that: with 2,400 clients, the nodes spent 2.5 to 2.9 s of CPU in the three seconds after a start,
