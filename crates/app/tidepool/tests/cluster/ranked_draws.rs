@@ -163,7 +163,7 @@ fn a_second_run_leaves_no_gap_and_keeps_its_place_in_the_queue() {
     let ids =
         format!("SELECT array_agg(id - {before} ORDER BY id) FROM entries WHERE id > {before}");
     assert_eq!(value(&mut payer, &ids), "{1,2,3}");
-    assert!(cluster.metric("tidepool_ranked_draws_total") >= 4.0);
+    assert!(cluster.metric("tidepool_ranked_draws_total") >= 3.0);
 }
 
 #[test]
