@@ -71,6 +71,9 @@ Now it does so only while the sequencer is within a millisecond. The measure is 
 
 On 4x1 with round trips of 4 ms, ordered ids and 1,000 transfers a second, not forwarding took the **p50 to 0.83** (control 0.99), and the stores' CPU to 1.36. That was `shared_log=off` under `seem_busy`, by turns.
 The switch itself took the forwarded share from 85% to 32%, of which 25 are the sequencer's own node. In that run, at 2,400 a second on four full cores, few early timestamps were kept, and the p50 did not move.
-Separate machines had shown 35 ms against 31. It is on.
+Separate machines had shown 35 ms against 31.
+
+**It is deleted** (`1c8a913c` last had it), since it loses where it applies. `payday-interactive hot=0` on 4x1, with 110 clients and round trips of 4 ms, by turns in eight rounds:
+without it the rate was 1.04 times as high (quartiles 1.00 to 1.07; the control 1.00), the p50 0.97, and the stores' CPU 0.80. Transfers with ordered ids in one pipeline have ranks now, and are not forwarded for their log's sake.
 
 **Wrong guess.** That ids from a cache would gain most. Such transfers hold no lock before their commit, and were never forwarded.

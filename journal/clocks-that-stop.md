@@ -84,3 +84,8 @@ A count of zero still waits, since no commit need follow it. The count is the th
 | Eight rounds | 0.85 (0.96) | 0.96 (0.98) | 21% |
 
 That takes 18 frames to between 14.4 and 15.8, where 0.5 had 14.6. A third run, of which the host kept 44%, showed nothing. Reads from memory get nothing back: a row must wait for a round trip, and with few clients no traffic flows that could carry it sooner.
+
+**Its second reader broke it, and it is deleted** (`1c8a913c` last had it). A client holds a row, its node is frozen and evicted, and another commits `n = 1` there.
+The client then sends `UPDATE held SET n = n WHERE id = 2 AND n = 0`, and the node that has woken says `UPDATE 1`. A count is a read: it tells of the row, and that the client still holds it.
+The holder of a mutex asks in just that way before it acts outside the database, and a COMMIT that fails later undoes none of that. No test of the statement can tell such a client from an ORM.
+`frozen_machines` now asks that question, and failed with the switch on.

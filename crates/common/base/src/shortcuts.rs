@@ -94,8 +94,6 @@ shortcuts! {
     LocalLocks = local_locks, ON, Live;
     /// A busy shard with few commits sends them to the sequencer's log.
     SharedLog = shared_log, ON, Live;
-    /// It does not if a round trip to the sequencer takes over a millisecond.
-    DearHops = dear_hops, ON, Live;
     /// With `--relay auto`, crowded nodes on one machine write by way of a relay.
     Relay = relay, ON, Live;
     /// Threads that are short of cores rest between rounds, and write less often.
@@ -105,9 +103,6 @@ shortcuts! {
     Leisure = leisure, OFF, Live;
     /// Admission lowers a thread's limit only if transactions wait long at that thread itself.
     LocalQueues = local_queues, ON, Live;
-    /// The count of a write to rows that its transaction holds is sent with no proof against frozen machines. That spares an ORM's
-    /// transfer two round trips. It is off until someone other than its author has tried to break it. See `journal/clocks-that-stop.md`.
-    Receipts = receipts, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.

@@ -1,7 +1,5 @@
 //! How busy a shard has been lately, which decides what is worth a frame or an append of its own.
 
-use std::time::Duration;
-
 use tidepool_base::Shortcut;
 
 use crate::metrics::Metrics;
@@ -16,8 +14,6 @@ const LEAST_SHARDS_TO_SHARE_A_LOG: usize = 4;
 const MOST_THIN_COMMITS: f32 = 12.0;
 /// What the sequencer takes in a tick, from all shards: about a fifth of its thread.
 const MOST_SHARED_COMMITS: f32 = 300.0;
-/// A forwarded commit makes one more round trip, which is worth an append only up to this length.
-const DEAREST_HOP: Duration = Duration::from_millis(1);
 /// With more commits than this in a tick, their claims share frames, and waivers only lengthen the tail (`journal/unread-indexes.md`).
 const MOST_WAIVING_COMMITS: f32 = 18.0;
 const MOST_TRANSACTIONS: usize = 2048;
@@ -29,7 +25,6 @@ pub struct Traffic {
     /// Whether every shard can expect an operation or an answer from it within a tick.
     is_busy: bool,
     is_thin: bool,
-    is_sequencer_far: bool,
     /// As the last round found. It may be the sequencer's.
     pub some_log_is_long: bool,
     /// Whether so many commits are unfinished that the next should wait for their pages, by claiming all their keys.
@@ -60,14 +55,6 @@ impl Traffic {
         self.is_thin = shards >= LEAST_SHARDS_TO_SHARE_A_LOG
             && commits <= MOST_THIN_COMMITS.min(MOST_SHARED_COMMITS / shards as f32);
         self.pretend();
-    }
-
-    /// Comes after [`Self::note_tick`], and asks only if the answer matters.
-    pub fn note_sequencer(&mut self, round_trip: impl FnOnce() -> Duration) {
-        self.is_sequencer_far = self.is_thin_and_busy()
-            && Shortcut::DearHops.is_on()
-            && !Shortcut::SeemBusy.is_on()
-            && round_trip() > DEAREST_HOP;
     }
 
     /// Lets a test of any size reach either side of each threshold.
@@ -103,29 +90,11 @@ impl Traffic {
 
     /// Whether its commits would each make an append of their own, which the sequencer's log spares them.
     pub fn favours_sharing_a_log(&self) -> bool {
-        self.is_thin_and_busy()
-            && !self.is_sequencer_far
-            && !self.some_log_is_long
-            && Shortcut::SharedLog.is_on()
+        self.is_thin_and_busy() && !self.some_log_is_long && Shortcut::SharedLog.is_on()
     }
 
     /// Whether it has so much to send that frames are worth saving, and yet so little that each message is a frame.
     pub fn is_thin_and_busy(&self) -> bool {
         self.is_busy && self.is_thin
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_near_sequencer_gets_a_thin_shards_commits() {
-        let shares_at = |micros| {
-            let mut traffic = Traffic { is_busy: true, is_thin: true, ..Traffic::default() };
-            traffic.note_sequencer(|| Duration::from_micros(micros));
-            traffic.favours_sharing_a_log()
-        };
-        assert_eq!([0, 300, 4000].map(shares_at), [true, true, false]);
     }
 }

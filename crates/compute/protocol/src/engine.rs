@@ -47,11 +47,6 @@ pub trait Engine {
         Poll::Ready(Ok(()))
     }
 
-    /// A count that grows whenever [`Self::poll_reply`] gives a reply, to any transaction. `None` if it keeps none.
-    fn replies(&self) -> Option<u64> {
-        None
-    }
-
     /// Starts a request. A transaction has one at a time, and must collect each reply.
     fn submit(&self, transaction: TransactionId, request: Request);
 

@@ -99,10 +99,6 @@ impl Engine for Critical {
         critical(|| self.0.poll_confirmation(arrivals, context))
     }
 
-    fn replies(&self) -> Option<u64> {
-        self.0.replies()
-    }
-
     fn submit(&self, transaction: TransactionId, request: Request) {
         critical(|| self.0.submit(transaction, request))
     }

@@ -3,16 +3,11 @@
 //! The session has checked each answer against the lease, but a machine may be frozen with its clocks
 //! (`compute/node/src/confirmation/mod.rs`). Every byte that comes from a client is noted here, and every byte for it
 //! passes here. So no statement, error or login can go round.
-//!
-//! Three kinds of output need no proof: refusals, formalities, and *receipts*. A receipt is the count of a write in an open
-//! transaction, which has learnt nothing from the engine since its connection was last confirmed. So it follows from the
-//! client's input, the table's definition, and rows that a confirmation has covered, and only a fenced commit can make it last.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::rc::Rc;
 
-use tidepool_base::Shortcut;
 use tidepool_txn::{Arrivals, Engine, EngineError};
 use tidepool_types::{SqlError, SqlState};
 
@@ -22,8 +17,6 @@ pub struct Confirmation {
     unconfirmed: Cell<Option<Arrivals>>,
     /// Nothing that was made of that input is unsent.
     is_answered: Cell<bool>,
-    /// [`Engine::replies`] when that input began to come. `None` once any unconfirmed input may have led to a reply.
-    replies: Cell<Option<u64>>,
     /// Such a client takes any answer to mean that it still has them.
     pub has_advisory_locks: Cell<bool>,
 }
@@ -31,9 +24,8 @@ pub struct Confirmation {
 impl Confirmation {
     /// For a client whose first packet has been read.
     pub fn new(engine: Rc<dyn Engine>) -> Confirmation {
-        let (unconfirmed, is_answered, replies, has_advisory_locks) = Default::default();
-        let confirmation =
-            Confirmation { engine, unconfirmed, is_answered, replies, has_advisory_locks };
+        let (unconfirmed, is_answered, has_advisory_locks) = Default::default();
+        let confirmation = Confirmation { engine, unconfirmed, is_answered, has_advisory_locks };
         confirmation.note_input();
         confirmation
     }
@@ -41,9 +33,6 @@ impl Confirmation {
     /// Comes after the reading.
     pub fn note_input(&self) {
         let (last, is_answered) = (self.engine.now(), self.is_answered.take());
-        if self.unconfirmed.get().is_none() || is_answered && self.replies.get().is_some() {
-            self.replies.set(self.engine.replies());
-        }
         let first = self.unconfirmed.get().filter(|_| !is_answered).map_or(last, |it| it.first);
         self.unconfirmed.set(Some(Arrivals { first, last }));
     }
@@ -55,26 +44,13 @@ impl Confirmation {
 
     /// Whether whole messages may go without [`Self::wait`].
     pub fn lets_pass(&self, output: &[u8]) -> bool {
-        self.replies.update(|before| before.filter(|_| before == self.engine.replies()));
         let is_harmless = |message| is_refusal(message) || is_formality(message);
         let is_sign_of_life = || self.has_advisory_locks.get() && !messages(output).any(is_refusal);
         let may_pass = self.unconfirmed.get().is_none()
             || output.is_empty()
-            || (messages(output).all(is_harmless) || self.is_receipt(output)) && !is_sign_of_life();
+            || messages(output).all(is_harmless) && !is_sign_of_life();
         self.is_answered.set(may_pass);
         may_pass
-    }
-
-    fn is_receipt(&self, output: &[u8]) -> bool {
-        let is_part = |message| match message {
-            (b'Z', status) => status == b"T",
-            (b'C', tag) => counts_writes(tag) || is_formality(message),
-            _ => is_formality(message),
-        };
-        self.replies.get().is_some()
-            && Shortcut::Receipts.is_on()
-            && messages(output).all(is_part)
-            && messages(output).last().is_some_and(|(kind, _)| kind == b'Z')
     }
 
     /// If it fails, none of the output may be sent.
@@ -125,10 +101,4 @@ fn is_formality(message: Message<'_>) -> bool {
     // Parse, Bind and Close complete, NoData, and ReadyForQuery.
     matches!(message.0, b'1' | b'2' | b'3' | b'n' | b'Z')
         || matches!(message, (b'C', b"BEGIN\0" | b"START TRANSACTION\0" | b"ROLLBACK\0"))
-}
-
-/// That nothing was written may rest on the catalog alone, and no commit need follow to correct it.
-fn counts_writes(tag: &[u8]) -> bool {
-    [b"INSERT ", b"UPDATE ", b"DELETE "].iter().any(|&verb| tag.starts_with(verb))
-        && !tag.ends_with(b" 0\0")
 }

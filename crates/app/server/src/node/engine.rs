@@ -1,6 +1,5 @@
 //! The [`Engine`] of a thread's SQL, which calls that thread's shard directly.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -14,7 +13,6 @@ use super::hub::{Answer, Hub};
 pub(super) struct LocalEngine {
     pub hub: Arc<Hub>,
     pub admission: Rc<Admission>,
-    pub replies: Cell<u64>,
 }
 
 impl Engine for LocalEngine {
@@ -41,10 +39,6 @@ impl Engine for LocalEngine {
         self.hub.input(|core, now| core.shard.poll_confirmation(now, arrivals, context.waker()))
     }
 
-    fn replies(&self) -> Option<u64> {
-        Some(self.replies.get())
-    }
-
     fn submit(&self, transaction: TransactionId, request: Request) {
         self.hub.input(|core, now| core.submit(now, transaction, request));
     }
@@ -55,7 +49,6 @@ impl Engine for LocalEngine {
                 core.wake_on_reply(transaction, context.waker());
                 return Poll::Pending;
             };
-            self.replies.update(|count| count + 1);
             self.admission.note_reply(transaction, answer.is_ok());
             Poll::Ready(answer)
         })

@@ -109,8 +109,7 @@ async fn run(
     let views = super::views::all(&process);
     let courier: Option<Rc<dyn Courier>> = Some(Rc::new(super::courier::Calls(process.clone())));
     let admission = Admission::new(hub.clone());
-    let engine =
-        Rc::new(LocalEngine { hub: hub.clone(), admission: admission.clone(), replies: 0.into() });
+    let engine = Rc::new(LocalEngine { hub: hub.clone(), admission: admission.clone() });
     // Each shard draws its own blocks of ids, and so fills its own leaves.
     let limit_bytes = memory::catalog_bytes(&process.options, process.hubs.len());
     let catalog = Arc::new(NodeCatalog::within(limit_bytes, process.catalogs.clone()));

@@ -15,7 +15,7 @@ use crate::start;
 
 const SCHEMA: &str = "
     CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0), (2, 0), (3, 0);
-    CREATE TABLE rates AS SELECT 1 AS rate; CREATE TABLE held (id int PRIMARY KEY, n int); INSERT INTO held VALUES (1, 0);
+    CREATE TABLE rates AS SELECT 1 AS rate; CREATE TABLE held (id int PRIMARY KEY, n int); INSERT INTO held VALUES (1, 0), (2, 0);
     CREATE USER app PASSWORD 'old'; GRANT SELECT ON rates TO app";
 
 /// It makes every answer below wrong.
@@ -24,7 +24,11 @@ const CHANGE: &str = "
     UPDATE held SET n = 1; CREATE TABLE later (); REVOKE SELECT ON rates FROM app; ALTER USER app PASSWORD 'new'";
 
 /// What each client does beforehand, and what it asks of the node that has woken.
-const QUESTIONS: [(&str, &str); 9] = [
+const QUESTIONS: [(&str, &str); 10] = [
+    (
+        "BEGIN; SELECT FROM held WHERE id = 2 FOR UPDATE",
+        "UPDATE held SET n = n WHERE id = 2 AND n = 0",
+    ),
     ("", "SELECT balance FROM account WHERE id = 1"),
     ("", "SELECT balance FROM account WHERE id = 4"),
     ("", "SELECT sum(balance) FROM account"),

@@ -379,10 +379,6 @@ impl LiveShard {
         shard.advance(now);
         let (view, messages) = (&shard.standing.view, &mut shard.outbox.messages);
         shard.traffic.note_tick(&shard.metrics, view.shard_count(), self.transactions.iter().len());
-        let (sequencer, switch) = (shard.standing.coordinator(), &messages.switch);
-        shard
-            .traffic
-            .note_sequencer(|| sequencer.map(|it| switch.wire_time(it)).unwrap_or_default());
         messages.is_busy =
             shard.traffic.keeps_channels_busy(messages.switch.shard_count(), view.members.len());
         shard.standing.note_tick(now);

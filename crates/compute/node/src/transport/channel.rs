@@ -165,10 +165,6 @@ impl Channel {
         self.is_urgent
     }
 
-    pub fn wire_time(&self) -> Duration {
-        self.stopwatch.floor
-    }
-
     pub fn is_hurried(&self) -> bool {
         self.is_hurried || self.peer_is_hurried
     }

@@ -19,9 +19,6 @@ const MOST_JITTER_MICROS: u64 = 30_000;
 const SAMPLES: usize = 6;
 /// The mean is over fewer samples if those are older, so that a stall shows for about this long.
 const MEMORY: Duration = Duration::from_millis(400);
-/// The floor falls at once, and takes so many samples to rise. A stall counts as a round trip of this length.
-const FLOOR_SAMPLES: u32 = 32;
-const LONGEST_WIRE: Duration = Duration::from_millis(4);
 /// So much in such frames fills a link, and then a round trip says nothing about the peer.
 const BULK_FRAME_BYTES: usize = 32 << 10;
 const BULK_BYTES: usize = 1 << 20;
@@ -35,8 +32,6 @@ pub struct Stopwatch {
     samples: [Option<Sample>; SAMPLES],
     /// Either way, since the last sample.
     bulk_bytes: usize,
-    /// About the shortest round trip of the last seconds: the wire's part, without either node's queues.
-    pub floor: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -81,7 +76,6 @@ impl Stopwatch {
             // The peer's clock may run a little faster.
             let round_trip = (micros(now).wrapping_sub(echo) as i32).max(0);
             let round_trip = Duration::from_micros(round_trip as u64);
-            self.floor = round_trip.min(self.floor + round_trip.min(LONGEST_WIRE) / FLOOR_SAMPLES);
             let bulk_bytes = std::mem::take(&mut self.bulk_bytes);
             self.samples.rotate_right(1);
             self.samples[0] = Some(Sample { taken: now, round_trip, bulk_bytes });

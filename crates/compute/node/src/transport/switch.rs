@@ -225,14 +225,6 @@ impl Switch {
         self.membership.read().members().map(|peer| peer.channel.lock().report()).collect()
     }
 
-    /// The least that a round trip to that shard takes. It is zero for a sibling.
-    pub(crate) fn wire_time(&self, shard: Incarnation) -> Duration {
-        let membership = self.membership.read();
-        let peer =
-            membership.view.member_with(shard).and_then(|it| membership.peer(it.incarnation));
-        peer.map_or(Duration::ZERO, |it| it.channel.lock().wire_time())
-    }
-
     /// Includes [`Switch::keep_alive`]. Returns the nodes that have been silent too long.
     pub(crate) fn tick(&self, now: Moment) -> Vec<Incarnation> {
         let Some(mut watch) = self.watch.try_lock().filter(|it| now - it.last_tick >= LEAST_TICK)

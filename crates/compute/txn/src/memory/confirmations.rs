@@ -14,8 +14,6 @@ pub(super) struct Confirmations {
     /// While they are held up.
     waiters: Option<Vec<Waker>>,
     evicted_at: Moment,
-    /// It counts the polls that find no reply too.
-    pub replies: u64,
 }
 
 impl Confirmations {

@@ -179,10 +179,6 @@ impl Engine for MemoryEngine {
         self.0.borrow_mut().confirmations.poll(arrivals, context.waker())
     }
 
-    fn replies(&self) -> Option<u64> {
-        Some(self.0.borrow().confirmations.replies)
-    }
-
     fn submit(&self, transaction: TransactionId, request: Request) {
         // It has neither time nor queues, so no wait ends early.
         let request = match request {
@@ -210,7 +206,6 @@ impl Engine for MemoryEngine {
         context: &mut Context<'_>,
     ) -> Poll<Result<Reply, EngineError>> {
         let database = &mut *self.0.borrow_mut();
-        database.confirmations.replies += 1;
         database.waiting.retain(|(waiter, _)| *waiter != transaction);
         // The first to try again gets the lock, so it gives those who asked earlier a chance to.
         let open = database.open(transaction);

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidepool_base::{Shortcut, Shortcuts};
 use tidepool_testbed::{RawClient, describe, eventually};
 use tidepool_txn::MemoryEngine;
 
@@ -54,31 +53,18 @@ fn a_begin_and_a_rollback_need_no_confirmation() {
 const HOLDING: &str = "ALTER TABLE t ADD n int; INSERT INTO t VALUES (1, 0), (2, 0); COMMIT;
     BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE; UPDATE t SET n = 1 WHERE id = 1";
 
-fn holding_a_row() -> (TestServer, RawClient) {
-    let (server, client) = unconfirmed(HOLDING);
-    server.ask(|_| {
-        std::mem::forget(Shortcuts::DEFAULT.with(Shortcut::Receipts, true).set_for_thread());
-    });
-    (server, client)
-}
-
+/// Its client may act on the count outside the database, as the holder of a mutex does.
 #[test]
-fn the_count_of_a_write_to_a_held_row_needs_no_confirmation() {
-    let (_server, mut client) = holding_a_row();
-    assert_eq!(client.query("UPDATE t SET n = 2 WHERE id = 1").lines(), ["UPDATE 1"]);
-    assert_eq!(client.extended("UPDATE t SET n = 1 WHERE id = 1").sync().lines(), ["UPDATE 1"]);
-}
-
-#[test]
-fn any_other_outcome_of_a_write_needs_one() {
+fn any_outcome_of_a_write_to_a_held_row_needs_one() {
     for (request, told) in [
+        ("UPDATE t SET n = 2 WHERE id = 1", "FATAL 57P03"),
         ("UPDATE t SET n = 2 WHERE id = 2 AND n::text = '0'", "FATAL 57P03"),
         ("UPDATE t SET n = 2 WHERE id = 1 AND n = 7", "FATAL 57P03"),
         ("UPDATE t SET n = 2 WHERE id = 1 RETURNING n", "FATAL 57P03"),
         ("UPDATE t SET n = 1 / (n - 1) WHERE id = 1", "FATAL 57P03"),
         ("UPDATE t SET n = 2 WHERE id = 1; COMMIT; BEGIN", "FATAL 08007"),
     ] {
-        let (server, mut client) = holding_a_row();
+        let (server, mut client) = unconfirmed(HOLDING);
         client.query(request).send();
         await_answer(&server);
         server.ask(|it| it.release_confirmations(true));

@@ -1,6 +1,5 @@
 //! The [`Engine`] of one thread of a simulated process.
 
-use std::cell::Cell;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -21,7 +20,6 @@ pub struct SimulatedEngine {
     pub process: usize,
     pub boot: u32,
     pub thread: usize,
-    pub replies: Cell<u64>,
 }
 
 impl SimulatedEngine {
@@ -58,10 +56,6 @@ impl Engine for SimulatedEngine {
         progress.unwrap_or(Poll::Pending)
     }
 
-    fn replies(&self) -> Option<u64> {
-        Some(self.replies.get())
-    }
-
     fn submit(&self, id: TransactionId, request: Request) {
         self.world.with(|world| note!(world, " session {id} asks {}", Brief(&request)));
         self.call(|node, now| node.submit(now, id, request));
@@ -78,7 +72,6 @@ impl Engine for SimulatedEngine {
                 world.sql.wakers.insert(id, context.waker().clone());
                 return Poll::Pending;
             };
-            self.replies.update(|count| count + 1);
             note!(world, " session {id} hears {}", Brief(&reply));
             if let Ok(reply) = &reply {
                 world.judge(world.check_reply(id, reply));

@@ -49,7 +49,7 @@ pub fn serve(world: &Handle, process: usize) {
         (world.nodes[process].boot, threads, world.random.fork())
     });
     let engine = |thread| -> Rc<dyn Engine> {
-        Rc::new(SimulatedEngine { world: world.clone(), process, boot, thread, replies: 0.into() })
+        Rc::new(SimulatedEngine { world: world.clone(), process, boot, thread })
     };
     let engines = Vec::from_iter((0..threads).map(engine));
     let sessions = LocalSet::new();
