@@ -127,6 +127,9 @@ shortcuts! {
     LazyReplay = lazy_replay, ON, Live;
     /// Pages are listed for their new homes after an epoch has opened, and a demotion waits for the slow node.
     OpenListing = open_listing, ON, Live;
+    /// Of stores: one that was written off returns though a peer is dead, and a spare takes a dead voter's place at once. That spares an operator's
+    /// `accept-loss`. It is off until someone other than its author has tried to break it. See `journal/the-stores-register.md`.
+    Register = register, OFF, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;
