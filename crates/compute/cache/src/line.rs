@@ -12,9 +12,7 @@
 //! Two increments that both share the row need nothing of each other, and all must fit together (`escrow.rs`).
 //!
 //! **Invariant.** Whoever has entered behind an entry that is only in hand learns nothing until that is stamped or gone, and
-//! takes no timestamp before it. The one exception is a commit that has learnt nothing: it may pass those who *share* the row,
-//! since no client has heard of those, and they may as well have come later.
-//! `compute/node/src/transactions/handover.rs` keeps that side.
+//! takes no timestamp before it. `compute/node/src/transactions/handover.rs` keeps that side.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{TransactionId, planted};

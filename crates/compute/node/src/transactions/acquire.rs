@@ -952,6 +952,7 @@ impl Transaction {
             _ => None,
         };
         let rows = items.into_iter().map(keep).collect();
+        self.handover.ask_about_sharers(shard, &mut self.tickets);
         match purpose {
             Purpose::Close { table_lock, wait } => {
                 let (grant, _) = first_grant.expect("it has locked the key");

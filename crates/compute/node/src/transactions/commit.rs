@@ -638,9 +638,7 @@ impl Transaction {
         match &self.work {
             Work::Committing(committing) => !committing.may_wait_for_others(),
             // It waits for its log or its lease.
-            Work::Parked(tidepool_protocol::Request::Commit(_)) => {
-                self.handover.predecessor().is_none()
-            }
+            Work::Parked(tidepool_protocol::Request::Commit(_)) => !self.handover.holds_back(),
             _ => false,
         }
     }

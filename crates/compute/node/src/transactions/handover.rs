@@ -25,7 +25,7 @@
 //!
 //! Commits that *share* the row take part in both ways (`compute/cache/src/line.rs`). Such a commit may be a successor: it makes
 //! its other claims meanwhile, and waits before its timestamp. And an open transaction may enter behind them. It asks the owner
-//! whether they are stamped before any request but its commit.
+//! at once to say when they are stamped, and starts no request before that.
 
 use smallvec::SmallVec;
 use tidepool_base::{Change, Incarnation, Shortcut, TransactionId, mark, planted};
@@ -48,9 +48,9 @@ pub struct Handover {
     in_demand: Vec<(RowKey, Location)>,
     /// Whose row it has been handed, until that one is stamped.
     predecessor: Option<TransactionId>,
-    /// The row on which it has entered behind sharers, until it knows that they are stamped.
+    /// The row on which it has entered behind sharers, until it asks about them.
     behind_sharers: Option<(RowKey, Location)>,
-    /// With which it has asked about those.
+    /// With which it has asked, until it hears that they are stamped.
     inquiry: Option<Ticket>,
     /// From when it hands over its own rows until it is stamped: those who have asked to hear of that.
     successors: Option<SmallVec<[TransactionId; 1]>>,
@@ -80,28 +80,21 @@ impl Handover {
         self.predecessor.take_if(|it| *it == stamped).is_some()
     }
 
-    /// Whether a request must wait for those who have entered a row before it. If need be it asks.
-    pub fn holds_back(
-        &mut self,
-        shard: &mut Services,
-        tickets: &mut Tickets,
-        is_commit: bool,
-    ) -> bool {
-        if self.predecessor.is_some() {
-            return true;
-        }
-        let Some((row, location)) = self.behind_sharers.as_ref().filter(|_| !is_commit) else {
-            return false;
-        };
-        if self.inquiry.is_none() {
+    /// Whether its requests must wait for those who have entered a row before it.
+    pub fn holds_back(&self) -> bool {
+        self.predecessor.is_some() || self.inquiry.is_some()
+    }
+
+    /// For a request that has all its locks. The answer comes while the client thinks.
+    pub fn ask_about_sharers(&mut self, shard: &mut Services, tickets: &mut Tickets) {
+        if let Some((row, location)) = self.behind_sharers.take() {
             mark!(holder_awaits_sharers);
             let ticket = *self.inquiry.insert(tickets.take(1));
             let peek = Want::new(LockMode::NoKeyUpdate, Premise::Peek);
             let want = Want { awaits: Awaits::Sharers, ..peek };
-            let ask = Action::Lock { key: row.key.clone(), want, wait: true };
-            shard.cache.submit(tickets.owner, ticket, row.tree, Some(*location), ask);
+            let ask = Action::Lock { key: row.key, want, wait: true };
+            shard.cache.submit(tickets.owner, ticket, row.tree, Some(location), ask);
         }
-        true
     }
 
     pub fn inquires_with(&self, ticket: Ticket) -> bool {
@@ -239,7 +232,7 @@ impl Handover {
         Unstamped { predecessor, has_sharers }: Unstamped,
     ) {
         if has_sharers {
-            (self.behind_sharers, self.inquiry) = (Some(place.clone()), None);
+            self.behind_sharers = Some(place.clone());
         }
         self.in_demand.push(place);
         shard.metrics.handovers += u64::from(predecessor.is_some());

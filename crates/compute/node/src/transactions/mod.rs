@@ -219,10 +219,9 @@ impl Transaction {
         let must_wait = lacks_lease
             || needs_log && shard.is_log_hesitant()
             || self.outruns_stores(shard, &request);
-        let is_commit = matches!(request, Request::Commit(_));
         if !shard.standing.is_open()
             || must_wait
-            || self.handover.holds_back(shard, &mut self.tickets, is_commit)
+            || self.handover.holds_back()
             || lacks_log_room(shard, &request)
         {
             self.work = Work::Parked(request);

@@ -332,12 +332,13 @@ fn a_holder_behind_a_sharer_reads_only_once_that_is_stamped() {
 }
 
 #[test]
-fn a_holder_that_has_learnt_nothing_commits_past_a_sharer() {
+fn a_holder_behind_a_sharer_commits_only_once_that_is_stamped() {
     let (mut cluster, [_, sharer, next]) = start_behind_a_sharer();
-    assert_eq!(cluster.ask(next, commit([added()])), Ok(Reply::Committed));
-    assert!(is_kept_waiting(&mut cluster, sharer));
+    cluster.submit(next, commit([added()]));
+    assert!(is_kept_waiting(&mut cluster, next));
     cluster.slow_link = None;
     assert_eq!(cluster.answer(sharer), Ok(Reply::Committed));
+    assert_eq!(cluster.answer(next), Ok(Reply::Committed));
     assert_eq!(cluster.scan(1), [3, 0, 7, 8]);
 }
 
