@@ -157,13 +157,13 @@ fn a_second_run_leaves_no_gap_and_keeps_its_place_in_the_queue() {
         run(&mut next, "COMMIT");
     }
     let before = value(&mut payer, "SELECT nextval('entries_id_seq')");
-    for sequel in ["read", "clock", "draw"] {
+    for sequel in ["read", "clock", "draw", "undo"] {
         run(&mut payer, &format!("SELECT pay(1, '{sequel}')"));
     }
     let ids =
         format!("SELECT array_agg(id - {before} ORDER BY id) FROM entries WHERE id > {before}");
-    assert_eq!(value(&mut payer, &ids), "{1,2,3}");
-    assert!(cluster.metric("tidepool_ranked_draws_total") >= 3.0);
+    assert_eq!(value(&mut payer, &ids), "{1,2,3,4}");
+    assert!(cluster.metric("tidepool_ranked_draws_total") >= 4.0);
 }
 
 #[test]

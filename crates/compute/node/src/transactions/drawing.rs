@@ -28,7 +28,12 @@ use crate::transport::message::{Call, Drawn, Item, Message};
 
 /// A draw that was sent beside the locks which it should follow.
 #[derive(Default)]
-pub struct EarlyDraw(Option<Asked>);
+pub struct EarlyDraw {
+    asked: Option<Asked>,
+    /// Of one that is of no use, and has yet to be answered. A value can be given back only while it is the last,
+    /// so the next draw waits for that answer.
+    wasted: Option<Ticket>,
+}
 
 struct Asked {
     call: Call,
@@ -45,17 +50,20 @@ impl EarlyDraw {
         Draw { sequence, most }: Draw,
         ranked: RankedDraw,
     ) {
-        if Shortcut::EarlyDraws.is_on() && shard.drawing_credit.allows_another() {
+        if Shortcut::EarlyDraws.is_on()
+            && self.wasted.is_none()
+            && shard.drawing_credit.allows_another()
+        {
             let call = next_call(tickets, sequence, SequenceCall::Draw(most), ranked);
             let coordinator = shard.standing.coordinator().expect("an open node has one");
             shard.send(coordinator, Message::Sequence(call.clone()));
-            self.0 = Some(Asked { call, floor: Timestamp::ZERO, answer: None });
+            self.asked = Some(Asked { call, floor: Timestamp::ZERO, answer: None });
         }
     }
 
     /// Takes in the floor of a lock's answer. With none, no early draw will do.
     pub fn raise_floor(&mut self, shard: &mut Services, floor: Option<Timestamp>) {
-        match (&mut self.0, floor) {
+        match (&mut self.asked, floor) {
             (Some(early), Some(floor)) => early.floor = early.floor.max(floor),
             _ if planted!(sql_early_draw_always_kept) => {}
             _ => self.waste(shard),
@@ -64,16 +72,17 @@ impl EarlyDraw {
 
     /// If the value has yet to come, it is given back then.
     pub fn waste(&mut self, shard: &mut Services) {
-        let Some(early) = self.0.take() else { return };
+        let Some(early) = self.asked.take() else { return };
         shard.drawing_credit.note_waste();
-        if let Some((dispensed, drawn)) = early.answer {
-            take_back(shard, drawn, dispensed);
+        match early.answer {
+            Some((dispensed, drawn)) => take_back(shard, drawn, dispensed),
+            None => self.wasted = Some(early.call.ticket),
         }
     }
 
     /// For a new epoch, whose coordinator knows nothing of it.
     pub fn forget(&mut self) {
-        self.0 = None;
+        *self = EarlyDraw::default();
     }
 
     fn standing_for(&self, sequence: TreeId, call: &SequenceCall) -> Option<&Call> {
@@ -81,16 +90,16 @@ impl EarlyDraw {
         let is_same = |it: &&Call| {
             it.sequence == sequence && matches!(it.call, SequenceCall::Draw(asked) if asked == most)
         };
-        self.0.as_ref().map(|it| &it.call).filter(is_same)
+        self.asked.as_ref().map(|it| &it.call).filter(is_same)
     }
 
     /// Once the value has come: that, or else the call to make again.
     fn settle(&mut self, shard: &mut Services) -> Option<Result<(Dispensed, Drawn), SequenceCall>> {
-        let &Asked { floor, ref answer, call: Call { call, .. } } = self.0.as_ref()?;
+        let &Asked { floor, ref answer, call: Call { call, .. } } = self.asked.as_ref()?;
         let (dispensed, drawn) = answer.as_ref()?;
         if drawn.at > floor || planted!(sql_early_draw_always_kept) && dispensed.values.count > 0 {
             shard.metrics.early_draws += 1;
-            self.0.take()?.answer.map(Ok)
+            self.asked.take()?.answer.map(Ok)
         } else {
             self.waste(shard);
             Some(Err(call))
@@ -105,6 +114,11 @@ impl Transaction {
             return self.use_early_draw(shard);
         }
         self.early_draw.waste(shard);
+        if let Some(ticket) = self.early_draw.wasted {
+            let (transaction, ranked) = (self.id.number, RankedDraw::default());
+            self.work = Work::Drawing(Call { transaction, ticket, sequence, call, ranked });
+            return;
+        }
         let call = match call {
             // With no one likely to follow, the promise would be all risk.
             SequenceCall::DrawLast(most) if !self.chains.is_in_demand() => SequenceCall::Draw(most),
@@ -139,10 +153,17 @@ impl Transaction {
         dispensed: Dispensed,
         drawn: &mut Option<Drawn>,
     ) {
-        if let Some(early) = self.early_draw.0.as_mut().filter(|it| it.call.ticket == ticket) {
+        if let Some(early) = self.early_draw.asked.as_mut().filter(|it| it.call.ticket == ticket) {
             early.answer = Some((dispensed, drawn.take().expect("it was a draw")));
             if matches!(self.work, Work::Drawing(_)) {
                 self.use_early_draw(shard);
+            }
+        } else if self.early_draw.wasted.take_if(|wasted| *wasted == ticket).is_some() {
+            take_back(shard, drawn.take().expect("it was a draw"), dispensed);
+            if let Work::Drawing(Call { ticket: awaited, sequence, call, .. }) = self.work
+                && awaited == ticket
+            {
+                self.call_dispenser(shard, sequence, call);
             }
         } else if matches!(&self.work, Work::Drawing(call) if call.ticket == ticket) {
             if dispensed.values.count == 0 {

@@ -76,3 +76,13 @@ fn a_transaction_that_never_asks_for_its_value_leaves_no_gap() {
         assert_eq!(lock_and_draw(&mut cluster, next), 1);
     }
 }
+
+#[test]
+fn a_value_that_is_wasted_before_it_has_come_leaves_no_gap() {
+    let mut cluster = at_rest();
+    let hasty = cluster.begin(3);
+    for request in [Request::DrawEarly(SEQUENCE), Request::DiscardDraw] {
+        assert_eq!(cluster.ask(hasty, request), Ok(Reply::Noted));
+    }
+    assert_eq!(call(&mut cluster, hasty, SequenceCall::Draw(1)).values.next, 1);
+}
