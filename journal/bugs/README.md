@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 924: 895 fixed, 9 refused, 7 left, 13 no bug.
+Of 926: 897 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -433,6 +433,7 @@ Of 924: 895 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [SKIP LOCKED and NOWAIT missed a change since the snapshot](skip-locked-missed-a-change.md) | fixed |
 | wrong | [A taker passed the row of a taker that had ended](taker-passed-an-ended-takers-row.md) | fixed |
 | wrong | [A holder of advisory locks was told only to retry](unconfirmed-holder-was-told-to-retry.md) | fixed |
+| wrong | [A waiter whose row had moved to another partition got no error](waiter-for-a-moved-row-got-no-error.md) | fixed |
 | wrong | [A request that waited for a row ran as if it had arrived later](waiter-ran-as-if-it-came-later.md) | fixed |
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
@@ -677,6 +678,12 @@ Of 924: 895 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 | promise | [An upsert under an older snapshot got 40001 after REINDEX](upsert-fails-after-reindex.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
+
+## sequences
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| promise | [A lone client's sequence had a gap now and then](second-draw-overtook-a-wasted-one.md) | fixed |
 
 ## sessions
 

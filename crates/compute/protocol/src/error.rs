@@ -63,6 +63,8 @@ pub enum EngineError {
     /// else that it tries fails the same way, so this cannot be caught. No client sees it.
     #[error("the transaction must run again without speculation")]
     Rerun,
+    #[error("tuple to be locked was already moved to another partition due to concurrent update")]
+    RowEmigrated,
 }
 
 impl EngineError {
@@ -96,6 +98,7 @@ impl EngineError {
             self,
             Self::ReadsChanged
                 | Self::ConcurrentUpdate
+                | Self::RowEmigrated
                 | Self::Deadlock
                 | Self::WouldWait
                 | Self::LockTimeout
@@ -114,6 +117,7 @@ impl EngineError {
             }
             Self::ConcurrentUpdate
             | Self::RowMoved
+            | Self::RowEmigrated
             | Self::WrongGuess
             | Self::Rerun
             | Self::DefinitionsChanged

@@ -48,6 +48,8 @@ impl RowKey {
     pub const SEIZED: u8 = 5;
     /// A row with unique keys that moves also renews the older of these, so they tell of the last two moves.
     pub const LAST_MOVES: [u8; 2] = [6, 7];
+    /// Beside [`Self::MOVED`], if the row has gone to another partition.
+    pub const EMIGRATED: u8 = 8;
 
     /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {

@@ -41,6 +41,9 @@ impl Departure {
         let [has_moved, is_deleted] = view.departures(at).await?;
         // If several rows have left the key, their order is unknown, and a move must not be missed.
         if has_moved {
+            if table.partition.is_some() {
+                view.expect_no_emigration(at).await?;
+            }
             return Err(EngineError::RowMoved.into());
         }
         Ok(is_deleted)

@@ -67,6 +67,7 @@ mod migration_pairs;
 mod migrations;
 mod missing_stores;
 mod monitoring;
+mod moved_rows;
 mod moved_stores;
 mod moving;
 mod needless_refusals;

@@ -163,7 +163,8 @@ impl Transaction {
         // If a predecessor fails meanwhile, the second run is an ordinary one.
         _ = Box::pin(self.keep_awaited_locks()).await;
         let Midway { step, next_savepoint } = {
-            let State { attempt, buffer, failure, .. } = &mut *self.state();
+            let State { attempt, buffer, failure, awaited, .. } = &mut *self.state();
+            awaited.ask_again();
             attempt.is_speculating = false;
             let premises = std::mem::take(&mut attempt.premises);
             failure.take_if(|failure| failure.is_wrong_premise());

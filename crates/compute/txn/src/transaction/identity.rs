@@ -24,11 +24,15 @@ fn marks_against_key_share(row: &RowKey) -> [RowKey; 4] {
 
 /// The rows that it has waited for without a snapshot, and has yet to lock.
 #[derive(Default)]
-pub(super) struct AwaitedRows(Vec<Awaited>);
+pub(super) struct AwaitedRows {
+    all: Vec<Awaited>,
+    /// The waits of which this run has asked whether their row has emigrated. Later statements have not waited for those.
+    asked: Vec<(RowKey, Timestamp)>,
+}
 
 impl AwaitedRows {
     fn in_tree(&self, tree: TreeId) -> impl Iterator<Item = &Awaited> + Clone {
-        self.0.iter().filter(move |it| it.row.tree == tree && it.behind.is_none())
+        self.all.iter().filter(move |it| it.row.tree == tree && it.behind.is_none())
     }
 
     /// If so, it locks none of the tree's rows by a shortcut.
@@ -37,16 +41,16 @@ impl AwaitedRows {
     }
 
     pub fn add(&mut self, awaited: Option<Awaited>) {
-        self.0.extend(awaited);
+        self.all.extend(awaited);
     }
 
     pub fn forget(&mut self, row: &RowKey) {
-        self.0.retain(|it| it.row != *row);
+        self.all.retain(|it| it.row != *row);
     }
 
     /// For one statement's rows. A wait for one of them is a wait for all.
     pub fn join(&mut self, rows: &[RowKey]) {
-        for awaited in self.0.iter_mut().filter(|it| rows.contains(&it.row)) {
+        for awaited in self.all.iter_mut().filter(|it| rows.contains(&it.row)) {
             awaited.behind.take_if(|earlier| rows.contains(earlier));
         }
     }
@@ -55,14 +59,35 @@ impl AwaitedRows {
     #[inline]
     pub fn note_reply(&mut self, reply: Reply) -> Reply {
         let Reply::TurnedAway(awaited) = reply else { return reply };
-        self.0.retain(|it| it.behind.is_none());
-        self.0.extend(awaited);
+        self.all.retain(|it| it.behind.is_none());
+        self.all.extend(awaited);
         Reply::Refused
+    }
+
+    pub fn unasked(&self) -> impl Iterator<Item = &Awaited> {
+        let was_asked = |it: &Awaited| {
+            self.asked.iter().any(|(row, since)| *row == it.row && *since == it.since)
+        };
+        self.all.iter().filter(move |it| it.behind.is_none() && !was_asked(it))
+    }
+
+    pub fn ask_about(&mut self, is_meant: impl Fn(TreeId) -> bool) -> Vec<(RowKey, Timestamp)> {
+        let meant = self.unasked().filter(|it| is_meant(it.row.tree));
+        let waits = Vec::from_iter(meant.map(|it| (it.row.clone(), it.since)));
+        self.asked.extend_from_slice(&waits);
+        waits
+    }
+
+    /// For a second run.
+    pub fn ask_again(&mut self) {
+        self.asked.clear();
     }
 
     /// Forgets the waits for this row, and returns the earliest.
     fn take(&mut self, row: &RowKey) -> Option<Awaited> {
-        self.0.extract_if(.., |it| it.row == *row && it.behind.is_none()).min_by_key(|it| it.since)
+        self.all
+            .extract_if(.., |it| it.row == *row && it.behind.is_none())
+            .min_by_key(|it| it.since)
     }
 
     /// Since when it has waited in this row's tree, if that was only for other rows.
@@ -120,12 +145,12 @@ impl Transaction {
 
     /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
     pub fn take_awaited(&self) -> Vec<Awaited> {
-        std::mem::take(&mut self.state().awaited.0)
+        std::mem::take(&mut self.state().awaited).all
     }
 
     pub async fn set_awaited(&self, awaited: Vec<Awaited>) -> Result<()> {
         let Some(since) = awaited.iter().map(|it| it.since).min() else { return Ok(()) };
-        self.state().awaited = AwaitedRows(awaited);
+        self.state().awaited = AwaitedRows { all: awaited, asked: Vec::new() };
         self.request(Request::KeepMarks(since)).await.map(drop)
     }
 
@@ -277,7 +302,12 @@ impl View {
             self.snapshot().await?;
             locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Wait).await?;
         }
-        let Some(Locked { row: Some(_), changed, .. }) = locked else { return Ok(false) };
+        let Some(Locked { row: Some(_), changed, .. }) = locked else {
+            if locked.is_some_and(|it| it.changed) {
+                self.expect_no_emigration(row).await?;
+            }
+            return Ok(false);
+        };
         if changed && self.has_lost(row).await? {
             return Ok(false);
         }

@@ -99,6 +99,7 @@ impl Transaction {
                 awaited,
                 ..State::default()
             };
+            state.awaited.ask_again();
             (state.attempt.gate, state.attempt.inheritance) = (attempt.gate, attempt.inheritance);
             // A commit has taken its slots along, but then the second run has its commit in hand too.
             state.attempt.inheritance.inherit(buffer.slots());

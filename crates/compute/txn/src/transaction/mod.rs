@@ -11,6 +11,7 @@ mod buffer;
 mod checks;
 mod doubt;
 mod draws;
+mod emigration;
 mod ending;
 mod events;
 mod following;
@@ -130,6 +131,7 @@ struct State {
     spill: Option<Box<Spill>>,
     has_spilled: bool,
     awaited: identity::AwaitedRows,
+    origins: emigration::Origins,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
     ended: bool,

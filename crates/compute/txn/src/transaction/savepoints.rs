@@ -144,6 +144,7 @@ impl Transaction {
                 foreseeing: _,
 
                 awaited: _,
+                origins: _,
                 locking_paces: _,
                 table_locks: _,
                 has_taken: _,

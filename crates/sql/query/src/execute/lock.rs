@@ -5,7 +5,7 @@
 //! and must pass the statement's conditions again. It must be the same row, though: see
 //! [`Departure`].
 
-use tidepool_base::Key;
+use tidepool_base::{Key, TreeId};
 use tidepool_catalog::{Departure, Index, Table, Upkeep};
 use tidepool_txn::{EngineError, Isolation, LockMode, Locked, RowKey, View, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, sql_error};
@@ -110,6 +110,18 @@ impl<'p> LockRows<'p> {
         self.may_peek && self.misses >= MISSES_BEFORE_PEEKING
     }
 
+    fn locks_in_partition(&self, tree: TreeId) -> bool {
+        let is_it = |table: &Table| table.tree == tree && table.partition.is_some();
+        self.lock.targets.iter().any(|LockTarget { of, .. }| {
+            let mut leaves = of.partitions.iter().flat_map(|all| all.leaves.values());
+            is_it(&of.table) || leaves.any(|leaf| is_it(&leaf.table))
+        })
+    }
+
+    fn has_awaited_in_partition(&self, run: &Run<'_>) -> bool {
+        run.view().has_awaited_in_any(|tree| self.locks_in_partition(tree))
+    }
+
     fn begin_batch(&mut self, run: &mut Run<'p>) {
         if self.may_peek {
             self.batch_rows =
@@ -173,6 +185,9 @@ impl<'p> LockRows<'p> {
     }
 
     async fn lock_batch(&mut self, run: &Run<'p>, host: &dyn Host) -> Result<()> {
+        if self.has_awaited_in_partition(run) {
+            run.view().expect_awaited_at_home(|tree| self.locks_in_partition(tree)).await?;
+        }
         let (keys, mut listed) = (&self.keys, std::mem::take(&mut self.listed));
         // The head of a queue is taken without a wait, and only by a statement with no snapshot yet.
         let may_wait = |target: &LockTarget| target.wait == WaitPolicy::Wait;
@@ -224,6 +239,9 @@ impl<'p> LockRows<'p> {
                 // A row that has moved away can't match a condition on its whole key.
                 let is_gone = locked.row.is_none()
                     && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
+                if is_gone && run.holder(&target.of).partition.is_some() {
+                    Box::pin(run.view().expect_no_emigration(&at)).await?;
+                }
                 let is_settled = (self.ruled_out.get(number))
                     .is_some_and(|all| all[self.position - 1][usize::from(locked.row.is_none())]);
                 if is_gone
@@ -296,7 +314,10 @@ impl<'p> Operator<'p> for LockRows<'p> {
         if self.stage == Stage::Gathering {
             self.gather(run, host)?;
             self.listed.extend(take_joined(self.lock, run));
-            if self.saved.len() == 0 && self.listed.is_empty() {
+            if self.saved.len() == 0
+                && self.listed.is_empty()
+                && !self.has_awaited_in_partition(run)
+            {
                 return Ok(false);
             }
         }

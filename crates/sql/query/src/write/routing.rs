@@ -183,6 +183,9 @@ impl TableWriter {
         let source = self.layout.clone();
         self.is_moving = true;
         let has_left = self.remove(host, &at.key, old, Departure::Moved).await?;
+        if has_left {
+            host.transaction().note_emigration(at).await?;
+        }
         let goes_on = has_left && self.prepare_insert(host, new, policy).await?;
         if goes_on {
             self.expect_same_references(host, &source)?;

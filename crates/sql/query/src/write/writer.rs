@@ -414,6 +414,10 @@ impl TableWriter {
                     && !unique.any(|index| index.reads.iter().any(differs))
                     && host.transaction().has_kept_unique_keys(&at);
                 self.depart(host, &at, Departure::Moved).await?;
+                if table.partition.is_some() {
+                    let to = RowKey { tree: table.tree, key: key.clone() };
+                    host.transaction().note_new_key(&at, to)?;
+                }
                 let key = Box::pin(self.claim_key(host, key, new)).await?;
                 if keeps_unique_keys {
                     host.transaction().note_arrival(&RowKey { tree: table.tree, key });

@@ -315,6 +315,10 @@ impl View {
 }
 
 impl Spill {
+    pub fn is_delegate(&self) -> bool {
+        self.delegate.is_some()
+    }
+
     fn new(writer: WriterId, transaction: &Transaction) -> Spill {
         Spill {
             writer,
