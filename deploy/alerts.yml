@@ -87,6 +87,21 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lets other machines log in without TLS."}
 
+      - alert: TidepoolCertificateExpiring
+        expr: tidepool_certificate_expiry_timestamp_seconds{of!="revocation_list"} - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate ({{ $labels.of }}) that {{ $labels.instance }} uses expires within two weeks."}
+
+      - alert: TidepoolLoginsAboutToFail
+        expr: tidepool_certificate_expiry_timestamp_seconds - time() < 12 * 3600
+        labels: {severity: page}
+        annotations: {summary: "A certificate or list ({{ $labels.of }}) that {{ $labels.instance }} uses expires within 12 hours."}
+
+      - alert: TidepoolReloadFailed
+        expr: tidepool_reload_failed == 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} kept its earlier certificate or secret, and may not start again."}
+
       - alert: TidepoolDamageFound
         expr: increase(tidepool_store_checksum_failures_total[1h]) > 0 or tidepool_store_lost_items > 0
         labels: {severity: page}

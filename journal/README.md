@@ -211,6 +211,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Stores encrypt below the journal](encrypted-stores.md)
 - [Timing statements that speculate](timing-statements.md)
 - [Logging in to the console](console-login.md)
+- [Two secrets at once, and files that are read again](rotation.md)
 - [What an attacker could do](attacks.md)
 - [An owner may decline a page](pushdown-budgets.md)
 - [Schema changes beside payments](online-ddl.md)

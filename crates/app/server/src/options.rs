@@ -30,7 +30,8 @@ pub struct ClusterOptions {
     /// The cluster's id, as `tidepool status` shows it; no other cluster is then taken for it, whoever answers
     #[arg(long = "cluster", env = "TIDEPOOL_CLUSTER", value_name = "ID", value_parser = cluster_id)]
     pub id: Option<ClusterId>,
-    /// A file of at least 32 characters, with mode 0600, that admits a process to the cluster
+    /// A file of at least 32 characters, with mode 0600 or 0640, that admits a process to the cluster. During a
+    /// rotation FILE.new does too. SIGHUP has both read again
     #[arg(long, env = "TIDEPOOL_SECRET_FILE", value_name = "FILE")]
     #[arg(default_value = "/etc/tidepool/secret")]
     pub secret_file: PathBuf,

@@ -72,6 +72,7 @@ impl Successor {
         if let Some(listener) = self.listener {
             command.stdin(listener).env(CLEARED_VARIABLE, self.is_cleared.to_string());
         }
+        crate::hangups::ignore();
         command.exec()
     }
 }

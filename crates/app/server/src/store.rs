@@ -13,7 +13,7 @@ use std::time::Duration;
 use std::time::SystemTime;
 
 use tidepool_base::{ClusterId, Format, StoreId};
-use tidepool_net::{Link, Listener, Party, Secret, Service};
+use tidepool_net::{Key, Link, Listener, Party, Service};
 use tidepool_raft::{ControlError, ControlPlane};
 use tidepool_store::planner::Planner;
 use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
@@ -64,7 +64,7 @@ pub fn run_store(
         let secret = options.cluster.admission()?;
         let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
         let http = process::listen(&options.http).await?;
-        let key = options.key_file.as_deref().map(Secret::from_file).transpose()?;
+        let key = options.key_file.as_deref().map(Key::for_data).transpose()?;
         let directory = DataDirectory::open(&options.dir)?.with_key(key.as_ref())?;
         let (mut signals, monitored) = (StopSignals::catch()?, Arc::new(OnceLock::new()));
         http::start(http, monitored.clone(), console, tidepool_pgwire::self_signed_tls()?)?;

@@ -113,6 +113,8 @@ pub fn run_watcher(options: ClusterOptions) -> Result<(), ServerError> {
         let _ignored = StopSignals::catch()?;
         let secret = options.admission()?;
         let Some(Word { death: Some(death), voters, .. }) = await_death()? else { return Ok(()) };
+        // The node may have been told of a rotation alone.
+        tidepool_net::reload_secrets();
         let calls = voters.iter().map(|(store, address)| announce(death, *store, address, &secret));
         timeout(REQUEST_LIFE, FuturesUnordered::from_iter(calls).next()).await.ok();
         Ok(())

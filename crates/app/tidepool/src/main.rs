@@ -12,6 +12,7 @@ mod shortcuts;
 mod whereabouts;
 mod workload;
 
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -93,6 +94,17 @@ enum Command {
     Workload(workload::Workload),
 }
 
+impl Command {
+    /// To a tool in a terminal, SIGHUP means that the terminal has been closed.
+    fn outlives_hangups(&self) -> bool {
+        let is_in_terminal = io::stdin().is_terminal() || io::stderr().is_terminal();
+        matches!(
+            self,
+            Self::Store(_) | Self::Node(_) | Self::Watcher(_) | Self::Backup(_) | Self::Standby(_)
+        ) || !is_in_terminal
+    }
+}
+
 fn main() -> ExitCode {
     if let Err(error) = environment::check(&Arguments::command()).and_then(|()| shortcuts::set()) {
         eprintln!("error: {error}");
@@ -100,6 +112,12 @@ fn main() -> ExitCode {
     }
     let Arguments { command } = Arguments::parse();
     allow_many_connections();
+    if command.outlives_hangups()
+        && let Err(error) = tidepool_server::reload_secrets_on_hangup()
+    {
+        eprintln!("error: could not catch SIGHUP: {error}");
+        return ExitCode::FAILURE;
+    }
     if matches!(
         command,
         Command::Store(_) | Command::Backup(_) | Command::Standby(_) | Command::Promote(_)

@@ -13,7 +13,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    Addresses, Greeting, Link, NetError, Party, Receiver, Secret, Sender, Service, handshake,
+    Addresses, Greeting, Key, Link, NetError, Party, Receiver, Secret, Sender, Service, handshake,
     resolve,
 };
 
@@ -28,8 +28,23 @@ const MIN_REDIAL: Duration = Duration::from_millis(10);
 const MAX_REDIAL: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Calls `address` (host:port) once.
+/// Calls `address` (host:port) once, or during a rotation once for each secret.
 pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Result<Link, NetError> {
+    for key in secret.keys() {
+        match connect_with(address, secret, key, greeting).await {
+            Err(NetError::WrongSecret) => {}
+            outcome => return outcome,
+        }
+    }
+    Err(NetError::WrongSecret)
+}
+
+async fn connect_with(
+    address: &str,
+    secret: &Secret,
+    key: Key,
+    greeting: Greeting,
+) -> Result<Link, NetError> {
     let addresses = resolve(address).await?;
     let connecting = timeout(CONNECT_TIMEOUT, connect_to_any(&addresses));
     let stream = connecting.await.map_err(|_| NetError::Timeout)??;
@@ -37,7 +52,7 @@ pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Resu
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(NetError::Closed("no one listens there"));
     }
-    let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::call(stream, secret, greeting));
+    let handshake = timeout(HANDSHAKE_TIMEOUT, handshake::call(stream, secret, key, greeting));
     handshake.await.map_err(|_| NetError::Timeout)?
 }
 

@@ -11,6 +11,8 @@
 //! The caller proves itself first, so a stranger who connects gets nothing to guess the secret
 //! against. Every field has a fixed or tiny size, so a stranger can't make us allocate either.
 
+use std::time::Duration;
+
 use ring::rand::{SecureRandom, SystemRandom};
 use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, Format, Incarnation, StoreId};
@@ -18,9 +20,24 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::encryption::{self, Role};
-use crate::{Link, NetError, Secret};
+use crate::{Key, Link, NetError, Secret};
 
 const MAGIC: &[u8; 8] = b"tidepool";
+const LONGEST_GRACE: Duration = Duration::from_secs(10);
+
+/// What a link was made with. It ends once that secret is no longer valid, so that a leaked one opens nothing.
+#[derive(Clone)]
+pub(crate) struct Admission {
+    key: Key,
+    /// It differs from link to link, so that a process never loses all of them at once.
+    grace: Duration,
+}
+
+impl Admission {
+    pub fn has_ended(&self) -> bool {
+        self.key.has_been_retired_for(self.grace)
+    }
+}
 
 /// What a link is for, which decides what its frames mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +88,7 @@ impl Greeting {
 pub(crate) async fn call(
     stream: TcpStream,
     secret: &Secret,
+    key: Key,
     greeting: Greeting,
 ) -> Result<Link, NetError> {
     let mut handshake = Handshake::new(stream, secret)?;
@@ -80,12 +98,10 @@ pub(crate) async fn call(
     handshake.write(&opening).await?;
     handshake.read_opening().await?;
 
-    let proof = secret.derive("caller", &handshake.transcript);
+    let proof = key.derive("caller", &handshake.transcript);
     handshake.stream.write_all(&proof).await?;
-    if !handshake.read_proof("callee").await? {
-        return Err(NetError::WrongSecret);
-    }
-    handshake.finish(Role::Caller, greeting).await
+    let key = handshake.read_proof("callee", vec![key]).await?.ok_or(NetError::WrongSecret)?;
+    handshake.finish(Role::Caller, key, greeting).await
 }
 
 pub(crate) async fn answer(stream: TcpStream, secret: &Secret) -> Result<Link, NetError> {
@@ -99,14 +115,14 @@ pub(crate) async fn answer(stream: TcpStream, secret: &Secret) -> Result<Link, N
     let encoded = handshake.read(length.into()).await?.to_vec();
     handshake.write(&handshake.opening()).await?;
 
-    if !handshake.read_proof("caller").await? {
+    let Some(key) = handshake.read_proof("caller", secret.keys()).await? else {
         handshake.stream.write_all(&[0; 32]).await?;
         return Err(NetError::WrongSecret);
-    }
+    };
     let greeting = postcard::from_bytes(&encoded).map_err(|_| NetError::Malformed)?;
-    let proof = secret.derive("callee", &handshake.transcript);
+    let proof = key.derive("callee", &handshake.transcript);
     handshake.stream.write_all(&proof).await?;
-    handshake.finish(Role::Callee, greeting).await
+    handshake.finish(Role::Callee, key, greeting).await
 }
 
 struct Handshake<'secret> {
@@ -153,10 +169,11 @@ impl<'secret> Handshake<'secret> {
         Ok(())
     }
 
-    async fn read_proof(&mut self, role: &str) -> Result<bool, NetError> {
+    /// The key that it was made with.
+    async fn read_proof(&mut self, role: &str, keys: Vec<Key>) -> Result<Option<Key>, NetError> {
         let mut proof = [0; 32];
         self.stream.read_exact(&mut proof).await?;
-        Ok(self.secret.verify(role, &self.transcript, &proof))
+        Ok(keys.into_iter().find(|key| key.verify(role, &self.transcript, &proof)))
     }
 
     async fn read(&mut self, bytes: usize) -> Result<&[u8], NetError> {
@@ -171,12 +188,14 @@ impl<'secret> Handshake<'secret> {
         Ok(self.stream.write_all(bytes).await?)
     }
 
-    async fn finish(mut self, role: Role, greeting: Greeting) -> Result<Link, NetError> {
+    async fn finish(mut self, role: Role, key: Key, greeting: Greeting) -> Result<Link, NetError> {
         let mut session = None;
         if self.encrypt {
-            let seed = self.secret.derive("encryption", &self.transcript);
+            let seed = key.derive("encryption", &self.transcript);
             session = Some(encryption::establish(&mut self.stream, role, &seed).await?);
         }
-        Ok(Link::start(self.stream, session, greeting))
+        let fraction = f64::from(key.derive("grace", &self.transcript)[0]) / 256.0;
+        let grace = LONGEST_GRACE.mul_f64(fraction);
+        Ok(Link::start(self.stream, session, greeting, Admission { key, grace }))
     }
 }

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
 use crate::encryption::Session;
+use crate::handshake::Admission;
 use crate::loss::LossCount;
 use crate::{Greeting, NetError, tcp};
 
@@ -71,6 +72,7 @@ struct Shared {
     silent_beats: AtomicU32,
     quietness: AtomicU32,
     loss_per_mille: AtomicU16,
+    admission: Admission,
 }
 
 #[derive(Default)]
@@ -88,7 +90,12 @@ struct Output {
 }
 
 impl Link {
-    pub(crate) fn start(socket: TcpStream, session: Option<Session>, greeting: Greeting) -> Link {
+    pub(crate) fn start(
+        socket: TcpStream,
+        session: Option<Session>,
+        greeting: Greeting,
+        admission: Admission,
+    ) -> Link {
         let ciphertext = vec![0; if session.is_some() { BUFFER_BYTES } else { 0 }];
         let shared = Arc::new(Shared {
             socket,
@@ -99,6 +106,7 @@ impl Link {
             silent_beats: AtomicU32::new(0),
             quietness: AtomicU32::new(1),
             loss_per_mille: AtomicU16::new(0),
+            admission,
         });
         tokio::spawn(shared.clone().keep_up());
         let sender = Sender(shared.clone());
@@ -117,7 +125,9 @@ impl Link {
         shared.upkeep.notify_one();
         match output.closed {
             Some(reason) => Err(NetError::Closed(reason)),
-            None => Ok(Link::start(socket, output.session, self.greeting)),
+            None => {
+                Ok(Link::start(socket, output.session, self.greeting, shared.admission.clone()))
+            }
         }
     }
 
@@ -384,6 +394,8 @@ impl Shared {
         let receiver_waits = self.receiver_waits.load(Relaxed);
         if receiver_waits && self.silent_beats.fetch_add(1, Relaxed) >= MAX_SILENT_BEATS {
             self.close(&mut output, "the other end fell silent");
+        } else if self.admission.has_ended() {
+            self.close(&mut output, "its secret is no longer valid");
         }
         if !output.flushed_since_beat && output.closed.is_none() {
             output.queued.extend_from_slice(&HEARTBEAT.to_le_bytes());

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_session::{Courier, Keepalive};
@@ -17,7 +18,7 @@ use crate::backend::{Output, lost};
 use crate::frontend::{MAX_SMALL_MESSAGE_BYTES, Reader};
 use crate::lobby::Place;
 use crate::socket::{DetachedSocket, Input, Socket, Stream};
-use crate::tls::refusal_of_certificate;
+use crate::tls::{Offer, refusal_of_certificate};
 use crate::{Server, keepalive};
 
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -33,6 +34,7 @@ pub struct Arrival {
     pub(crate) input: Input,
     pub(crate) startup_packet: Vec<u8>,
     pub(crate) address: SocketAddr,
+    pub(crate) offer: Arc<Offer>,
     pub(crate) place: Place,
     /// For the whole login.
     pub(crate) deadline: Instant,
@@ -57,7 +59,9 @@ impl Server {
         let socket = Socket::new(Stream::Left(stream));
         let patience = Duration::from_secs(self.options.login_timeout_seconds.min(u32::MAX.into()));
         let deadline = Instant::now() + patience;
-        let opening = timeout_at(deadline, self.first_words(&socket, &mut input, courier, &place));
+        let offer = self.tls.offer();
+        let opening =
+            timeout_at(deadline, self.first_words(&socket, &mut input, courier, &offer, &place));
         let outcome = match contain_future(pin!(place.keep_for(opening))).await {
             Ok(outcome) => outcome?.unwrap_or_else(|_| Err(too_slow())),
             Err(panic) => Err(self.report(panic)),
@@ -79,6 +83,7 @@ impl Server {
                     input,
                     startup_packet,
                     address,
+                    offer,
                     place,
                     deadline,
                     goes_ahead,
@@ -100,12 +105,13 @@ impl Server {
         socket: &Socket,
         input: &mut Input,
         courier: Option<&dyn Courier>,
+        offer: &Offer,
         place: &Place,
     ) -> Result<Option<Vec<u8>>> {
         let is_direct = socket.peek().await.map_err(lost)? == Some(TLS_HANDSHAKE);
         if is_direct {
             place.apply();
-            socket.start_tls(self.tls.config.clone()).map_err(lost)?;
+            socket.start_tls(offer.config.clone()).map_err(lost)?;
         }
         let mut asked_before = Vec::new();
         loop {
@@ -131,7 +137,7 @@ impl Server {
                     }
                     socket.write_all(if starts_tls { b"S" } else { b"N" }).await.map_err(lost)?;
                     if starts_tls {
-                        socket.start_tls(self.tls.config.clone()).map_err(lost)?;
+                        socket.start_tls(offer.config.clone()).map_err(lost)?;
                     }
                 }
                 CANCEL_REQUEST => {

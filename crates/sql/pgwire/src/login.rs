@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidepool_catalog::{MAX_NAME_BYTES, VerifierParts};
 use tidepool_session::{Identity, Session};
@@ -13,6 +14,7 @@ use crate::frontend::Reader;
 use crate::scram::{self, Challenge};
 use crate::server::random_bytes;
 use crate::socket::Input;
+use crate::tls::Offer;
 use crate::{ClientCertificates, Worker};
 
 /// It differs from 3.0 only in its longer cancel keys.
@@ -23,6 +25,7 @@ pub struct Login<'a> {
     pub input: &'a mut Input,
     pub output: &'a Rc<Output>,
     pub address: SocketAddr,
+    pub offer: Arc<Offer>,
 }
 
 #[derive(Default)]
@@ -120,7 +123,7 @@ impl Login<'_> {
             self.authenticate(&user, verifier.unwrap_or_else(decoy)).await?;
         }
         // The client chose how long that took, and the role may have been locked out meanwhile.
-        let is_same = |now: &std::sync::Arc<tidepool_catalog::Role>| {
+        let is_same = |now: &Arc<tidepool_catalog::Role>| {
             let has_password =
                 |then| !needs_password || server.verifier_of(now) == server.verifier_of(then);
             role.as_ref().is_some_and(|then| then.id == now.id && has_password(then))
@@ -146,6 +149,7 @@ impl Login<'_> {
         };
         let mut session =
             Session::start(sessions, self.output.clone(), identity, &settings).await?;
+        session.show_encryption(self.output.socket.encryption());
         if replicates {
             session.enable_replication()?;
         }
@@ -156,8 +160,8 @@ impl Login<'_> {
     }
 
     async fn authenticate(&mut self, user: &str, verifier: VerifierParts) -> Result<()> {
-        let binding = self.worker.server.tls.binding.as_deref();
-        let binding = binding.filter(|_| self.output.socket.is_encrypted());
+        let offer = self.offer.clone();
+        let binding = offer.binding.as_deref().filter(|_| self.output.socket.is_encrypted());
         let first = self.ask(Authentication::Mechanisms, &scram::mechanisms(binding)).await?;
         let mut first = Reader(&first);
         let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());

@@ -4,15 +4,15 @@
 //! the file. Any other needs a list of its authority that has not expired. Lists expire within days, so their file is read
 //! again whenever it has changed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientCertVerifierBuilder, VerifierBuilderError, WebPkiClientVerifier};
@@ -20,15 +20,17 @@ use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
 };
+use x509_cert::der::asn1::GeneralizedTime;
+use x509_cert::der::{AnyRef, Tag};
 
-use crate::SetupError;
-use crate::tls::{der_element, der_elements, unreadable};
+use crate::tls::{der_element, der_elements};
+use crate::{SetupError, pem};
 
 const REVOKED: Error = Error::InvalidCertificate(CertificateError::Revoked);
 
 #[derive(Debug)]
 pub struct ClientVerifier {
-    authorities: Authorities,
+    pub authorities: Authorities,
     subjects: Vec<DistinguishedName>,
     current: Mutex<(Option<Edition>, Arc<Lists>)>,
 }
@@ -36,6 +38,7 @@ pub struct ClientVerifier {
 #[derive(Debug)]
 pub struct Authorities {
     pub roots: Arc<RootCertStore>,
+    pub first_expiry: Option<Duration>,
     pub lists: Option<PathBuf>,
     pub provider: Arc<CryptoProvider>,
 }
@@ -90,21 +93,20 @@ fn signed_fields(encoded: &[u8]) -> impl Iterator<Item = &[u8]> {
     der_elements(signed.unwrap_or_default().0)
 }
 
-/// The reader of PEM passes over whatever it does not know, and so would over a list that was appended carelessly.
 fn read_lists(path: &Path) -> Result<Vec<List>, SetupError> {
-    let bytes = std::fs::read(path).map_err(pem::Error::Io).map_err(unreadable(path))?;
-    let text = String::from_utf8_lossy(&bytes).replace("-----BEGIN", "\n-----BEGIN");
-    let lists =
-        CertificateRevocationListDer::pem_slice_iter(text.as_bytes()).map(|it| it.map(List::new));
-    let mut lists = lists.collect::<Result<Vec<_>, _>>().map_err(unreadable(path))?;
-    let is_binary = bytes.iter().any(|&byte| byte < b'\t');
-    let marks = ["BEGIN X509 CRL", "END X509 CRL"].map(|it| text.matches(it).count());
-    if is_binary || lists.is_empty() || marks != [lists.len(); 2] {
-        return Err(SetupError::Revocations {
-            path: path.into(),
-            cause: "it is not whole PEM".into(),
-        });
-    }
+    let bytes = pem::read(path)?;
+    let text = pem::text_of(&bytes);
+    let lists = if pem::is_der(&bytes) {
+        Some(vec![bytes.into()])
+    } else {
+        // A list in DER that was appended to others would be passed over.
+        pem::sections(&text, "X509 CRL").filter(|_| !text.contains(|it| it < '\t'))
+    };
+    let Some(lists) = lists.filter(|it| !it.is_empty()) else {
+        let cause = "it is neither whole PEM nor one list in DER".into();
+        return Err(SetupError::Revocations { path: path.into(), cause });
+    };
+    let mut lists = Vec::from_iter(lists.into_iter().map(List::new));
     lists.sort_by(|left, right| right.end.cmp(&left.end));
     Ok(lists)
 }
@@ -179,6 +181,17 @@ impl ClientVerifier {
 
     fn last(&self) -> Arc<Lists> {
         self.current.lock().1.clone()
+    }
+
+    /// When the first authority is left without a valid list.
+    pub fn first_expiry_of_lists(&self) -> Option<Duration> {
+        self.refresh();
+        let lists = self.last();
+        let latest_last = lists.all.iter().rev();
+        let by_issuer: HashMap<_, _> =
+            latest_last.map(|it| (signed_fields(&it.encoded).nth(2), &it.end)).collect();
+        let end = AnyRef::new(Tag::GeneralizedTime, by_issuer.values().min()?).ok()?;
+        Some(end.decode_as::<GeneralizedTime>().ok()?.to_unix_duration())
     }
 
     /// A file that can't be used, as when it is half written, leaves the earlier lists in force until they expire.

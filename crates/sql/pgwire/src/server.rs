@@ -35,7 +35,8 @@ use crate::turnstile::Turnstile;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "SQL clients")]
 pub struct ClientOptions {
-    /// The certificate chain to show to clients, in PEM [default: a new self-signed one]
+    /// The certificate chain to show to clients, in PEM. SIGHUP has this and the other files read again
+    /// [default: a new self-signed one]
     #[arg(long, value_name = "FILE", env = "TIDEPOOL_TLS_CERTIFICATE", requires = "tls_key")]
     pub tls_certificate: Option<PathBuf>,
     /// The certificate's private key, in PEM
@@ -123,8 +124,8 @@ impl Default for ClientOptions {
 
 #[derive(Debug, thiserror::Error)]
 pub enum SetupError {
-    #[error("could not read {}: {cause}", path.display())]
-    Unreadable { path: PathBuf, cause: rustls::pki_types::pem::Error },
+    #[error("could not use {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: String },
     #[error("the TLS certificate and key cannot be used: {0}")]
     Unusable(#[from] rustls::Error),
     #[error("the authorities for clients' certificates cannot be used: {0}")]
@@ -137,7 +138,8 @@ pub enum SetupError {
 
 pub struct Server {
     pub(crate) options: ClientOptions,
-    pub(crate) tls: Tls,
+    pub(crate) tls: Arc<Tls>,
+    has_reload_failed: AtomicBool,
     pub(crate) sessions: Arc<NodeSessions>,
     pub(crate) first_verifier: Mutex<Option<String>>,
     pub(crate) throttle: Throttle,
@@ -155,6 +157,7 @@ impl Server {
         Ok(Arc::new(Server {
             options: options.clone(),
             tls: Tls::new(options)?,
+            has_reload_failed: AtomicBool::new(false),
             throttle: Throttle::default(),
             sessions: NodeSessions::new(options.max_connections.min(lobby.max_logins())),
             first_verifier: Mutex::new(None),
@@ -186,8 +189,27 @@ impl Server {
     }
 
     /// With the certificate that clients see. It asks for none of theirs.
-    pub fn tls(&self) -> &rustls::ServerConfig {
-        &self.tls.for_browsers
+    pub fn tls(&self) -> Result<rustls::ServerConfig, SetupError> {
+        self.tls.for_browsers()
+    }
+
+    /// Reads the certificates again, for new connections. What can't be used is logged, and stays as it was.
+    pub fn reload(&self) {
+        self.has_reload_failed.store(!self.tls.reload(&self.options), Ordering::Relaxed);
+    }
+
+    pub fn has_reload_failed(&self) -> bool {
+        self.has_reload_failed.load(Ordering::Relaxed)
+    }
+
+    /// For each kind of certificate or list that is in use, when the first expires, since 1970.
+    pub fn expiries(&self) -> impl Iterator<Item = (&'static str, Duration)> {
+        let of_clients = ("client", self.sessions.first_certificate_expiry());
+        self.tls
+            .expiries()
+            .into_iter()
+            .chain([of_clients])
+            .filter_map(|(kind, time)| Some((kind, time?)))
     }
 
     /// How many clients are logged in.
@@ -332,7 +354,8 @@ impl Worker {
         arrival: Arrival,
         turnstile: Option<&'a dyn Turnstile>,
     ) -> Option<impl Future<Output = ()> + use<'a>> {
-        let Arrival { socket, mut input, startup_packet, address, place, deadline, .. } = arrival;
+        let Arrival { socket, mut input, startup_packet, address, offer, place, deadline, .. } =
+            arrival;
         let output = match socket.attach() {
             Ok(socket) => self.output_to(socket),
             Err(error) => {
@@ -340,7 +363,7 @@ impl Worker {
                 return None;
             }
         };
-        let login = Login { worker: self, input: &mut input, output: &output, address };
+        let login = Login { worker: self, input: &mut input, output: &output, address, offer };
         let mut login = Box::pin(place.keep_for(timeout_at(deadline, login.run(&startup_packet))));
         let outcome = match contain_future(login.as_mut()).await {
             Ok(Some(outcome)) => outcome.unwrap_or_else(|_| Err(too_slow())),

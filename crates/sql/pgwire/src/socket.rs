@@ -107,6 +107,10 @@ impl Socket {
         self.tls.borrow().is_some()
     }
 
+    pub fn encryption(&self) -> Option<tidepool_session::Encryption> {
+        crate::encryption::describe(self.tls.borrow().as_ref()?)
+    }
+
     /// Whom the client has proved to be, with a certificate that the handshake has verified.
     pub fn certified_name(&self) -> Option<String> {
         crate::tls::common_name(self.tls.borrow().as_ref()?.peer_certificates()?.first()?)

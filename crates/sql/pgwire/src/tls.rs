@@ -2,82 +2,203 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use ring::digest;
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{
+    ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
+};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{CertificateError, InconsistentKeys, RootCertStore, ServerConfig};
+use rustls::{CertificateError, RootCertStore, ServerConfig};
+use x509_cert::Certificate;
 use x509_cert::der::{Decode, Encode};
-use x509_cert::{Certificate, Version};
+use x509_cert::time::Validity;
 
 use crate::revocations::{Authorities, ClientVerifier};
-use crate::{ClientOptions, SetupError};
+use crate::{ClientOptions, SetupError, pem};
 
-pub struct Tls {
+#[derive(Debug)]
+pub struct Tls(Mutex<Arc<Offer>>);
+
+/// What the files held at one time. A login keeps the one that it began with, since its channel binding
+/// must be that of the certificate that it was shown.
+#[derive(Debug)]
+pub struct Offer {
     pub config: Arc<ServerConfig>,
-    pub for_browsers: ServerConfig,
     /// The certificate's hash for SCRAM's channel binding, if its algorithm defines one.
     pub binding: Option<Vec<u8>>,
+    own: Arc<CertifiedKey>,
+    verifier: Option<Arc<ClientVerifier>>,
 }
 
 impl Tls {
     /// Without a certificate, it signs one itself. That hides traffic from eavesdroppers. With channel
     /// binding it also defeats impostors, since the login then proves that both ends saw it.
-    pub fn new(options: &ClientOptions) -> Result<Tls, SetupError> {
-        let (chain, key) = match (&options.tls_certificate, &options.tls_key) {
-            (Some(chain), Some(key)) => {
-                (read_all(chain)?, PrivateKeyDer::from_pem_file(key).map_err(unreadable(key))?)
-            }
-            _ => {
-                // With rcgen's default, P-384, the signature is half of what a login costs.
-                let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-                let made =
-                    rcgen::CertificateParams::new(["localhost".to_owned()])?.self_signed(&key)?;
-                (vec![made.der().clone()], PrivatePkcs8KeyDer::from(key.serialize_der()).into())
-            }
-        };
-        #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let binding = chain.first().and_then(|leaf| end_point_hash(leaf));
-        let own = CertifiedKey::new(chain, provider.key_provider.load_private_key(key)?);
-        check_key(&own)?;
-        let own = Arc::new(SingleCertAndKey::from(own));
-        let configure = |verifier| {
-            let mut config = ServerConfig::builder_with_provider(provider.clone())
-                .with_safe_default_protocol_versions()?
-                .with_client_cert_verifier(verifier)
-                .with_cert_resolver(own.clone());
-            config.alpn_protocols = vec![b"postgresql".to_vec()];
-            // A session that is resumed would skip the check of its certificate.
-            config.session_storage = Arc::new(NoServerSessionStorage {});
-            config.send_tls13_tickets = 0;
-            Ok::<_, SetupError>(config)
-        };
-        let mut verifier = WebPkiClientVerifier::no_client_auth();
-        let for_browsers = configure(verifier.clone())?;
-        if let Some(path) = &options.tls_client_ca {
-            let mut roots = RootCertStore::empty();
-            read_all(path)?.into_iter().try_for_each(|authority| roots.add(authority))?;
-            let (lists, provider) = (options.tls_client_crl.clone(), provider.clone());
-            let authorities = Authorities { roots: roots.into(), lists, provider };
-            verifier = Arc::new(ClientVerifier::new(authorities)?);
+    pub fn new(options: &ClientOptions) -> Result<Arc<Tls>, SetupError> {
+        let own = read_own(options)?.map_or_else(self_signed, Ok)?;
+        if let Some(fault) = fault_of_dates(&own) {
+            tracing::warn!("clients that check --tls-certificate will refuse it: {fault}");
         }
-        Ok(Tls { config: Arc::new(configure(verifier)?), for_browsers, binding })
+        Ok(Arc::new(Tls(Mutex::new(Offer::new(own, read_verifier(options)?)?))))
+    }
+
+    pub fn offer(&self) -> Arc<Offer> {
+        self.0.lock().clone()
+    }
+
+    /// Reads the files again, and says whether all could be used. The node's own certificate and the authorities for
+    /// clients are each taken or kept by itself.
+    pub fn reload(&self, options: &ClientOptions) -> bool {
+        let earlier = self.offer();
+        let own = read_own(options).and_then(|own| match (own, &options.tls_certificate) {
+            (Some(own), Some(path)) => match (fault_of_dates(&own), fault_of_dates(&earlier.own)) {
+                (Some(fault), None) => Err(pem::unreadable(path, fault)),
+                _ => Ok(own),
+            },
+            _ => Ok(earlier.own.clone()),
+        });
+        let own = own.inspect_err(|error| tracing::error!(%error, "kept the earlier certificate"));
+        let verifier = read_verifier(options).inspect_err(
+            |error| tracing::error!(%error, "kept the earlier authorities for clients"),
+        );
+        let is_whole = own.is_ok() && verifier.is_ok();
+        let offer = Offer::new(
+            own.unwrap_or_else(|_| earlier.own.clone()),
+            verifier.unwrap_or_else(|_| earlier.verifier.clone()),
+        );
+        *self.0.lock() = offer.expect("the same versions of TLS were offered before");
+        if is_whole {
+            tracing::info!("read the certificates again");
+        }
+        is_whole
+    }
+
+    /// It shows the latest certificate, and asks for none.
+    pub fn for_browsers(self: &Arc<Self>) -> Result<ServerConfig, SetupError> {
+        configure(self.clone(), WebPkiClientVerifier::no_client_auth())
+    }
+
+    /// When the first of each kind expires, since 1970.
+    pub fn expiries(&self) -> [(&'static str, Option<Duration>); 3] {
+        let offer = self.offer();
+        let verifier = offer.verifier.as_ref();
+        [
+            ("node", first_expiry(&offer.own.cert)),
+            ("authority", verifier.and_then(|it| it.authorities.first_expiry)),
+            ("revocation_list", verifier.and_then(|it| it.first_expiry_of_lists())),
+        ]
     }
 }
 
-/// rustls can show a certificate of version 1, which OpenSSL makes when it is given no extensions. It only can't read one.
-fn check_key(own: &CertifiedKey) -> Result<(), rustls::Error> {
-    let leaf = Certificate::from_der(own.end_entity_cert()?).map(|it| it.tbs_certificate);
-    let matches = match (leaf, own.key.public_key()) {
-        (Ok(leaf), Some(key)) if leaf.version == Version::V1 => {
-            leaf.subject_public_key_info.to_der().is_ok_and(|it| it == key.as_ref())
-        }
-        _ => return own.keys_match(),
+impl ResolvesServerCert for Tls {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.offer().own.clone())
+    }
+}
+
+impl Offer {
+    fn new(
+        own: Arc<CertifiedKey>,
+        verifier: Option<Arc<ClientVerifier>>,
+    ) -> Result<Arc<Offer>, SetupError> {
+        let asking = match verifier.clone() {
+            Some(verifier) => verifier,
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let config = configure(Arc::new(SingleCertAndKey::from(own.clone())), asking)?;
+        let binding = end_point_hash(own.end_entity_cert()?);
+        Ok(Arc::new(Offer { config: config.into(), binding, own, verifier }))
+    }
+}
+
+#[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn configure(
+    own: Arc<dyn ResolvesServerCert>,
+    verifier: Arc<dyn ClientCertVerifier>,
+) -> Result<ServerConfig, SetupError> {
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(own);
+    config.alpn_protocols = vec![b"postgresql".to_vec()];
+    // A session that is resumed would skip the check of its certificate.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+fn self_signed() -> Result<Arc<CertifiedKey>, SetupError> {
+    // With rcgen's default, P-384, the signature is half of what a login costs.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    let made = rcgen::CertificateParams::new(["localhost".to_owned()])?.self_signed(&key)?;
+    let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
+    Ok(Arc::new(CertifiedKey::from_der(vec![made.der().clone()], key, &provider())?))
+}
+
+fn read_own(options: &ClientOptions) -> Result<Option<Arc<CertifiedKey>>, SetupError> {
+    let (Some(chain_file), Some(key_file)) = (&options.tls_certificate, &options.tls_key) else {
+        return Ok(None);
     };
-    if matches { Ok(()) } else { Err(InconsistentKeys::KeyMismatch.into()) }
+    let mut chain = pem::certificates(chain_file)?;
+    let key = provider().key_provider.load_private_key(pem::private_key(key_file)?).map_err(|_| {
+        pem::unreadable(key_file, "the key is not RSA of 2048, 3072 or 4096 bits, ECDSA on the named curve P-256 or P-384, or Ed25519")
+    })?;
+    // rustls can show a certificate of version 1, which OpenSSL makes when it is given no extensions. It only can't read one.
+    let has_key = |certificate: &CertificateDer<'static>| match Certificate::from_der(certificate) {
+        Ok(it) => {
+            it.tbs_certificate.subject_public_key_info.to_der().ok().as_deref()
+                == key.public_key().as_deref()
+        }
+        Err(_) => CertifiedKey::new(vec![certificate.clone()], key.clone()).keys_match().is_ok(),
+    };
+    let Some(leaf) = chain.iter().position(has_key) else {
+        let cause = format!("no certificate in it belongs to the key in {}", key_file.display());
+        return Err(pem::unreadable(chain_file, cause));
+    };
+    chain[..=leaf].rotate_right(1);
+    Ok(Some(Arc::new(CertifiedKey::new(chain, key))))
+}
+
+fn read_verifier(options: &ClientOptions) -> Result<Option<Arc<ClientVerifier>>, SetupError> {
+    let Some(path) = &options.tls_client_ca else { return Ok(None) };
+    let (roots, first_expiry) = read_authorities(path)?;
+    let lists = options.tls_client_crl.clone();
+    let authorities =
+        Authorities { roots: roots.into(), first_expiry, lists, provider: provider() };
+    Ok(Some(Arc::new(ClientVerifier::new(authorities)?)))
+}
+
+/// With the time when the first of them expires.
+pub fn read_authorities(path: &Path) -> Result<(RootCertStore, Option<Duration>), SetupError> {
+    let (all, mut roots) = (pem::certificates(path)?, RootCertStore::empty());
+    let expiry = first_expiry(&all);
+    all.into_iter()
+        .try_for_each(|it| roots.add(it))
+        .map_err(|error| pem::unreadable(path, error))?;
+    Ok((roots, expiry))
+}
+
+fn validity(certificate: &CertificateDer<'_>) -> Option<Validity> {
+    Some(Certificate::from_der(certificate).ok()?.tbs_certificate.validity)
+}
+
+fn first_expiry(certificates: &[CertificateDer<'_>]) -> Option<Duration> {
+    certificates.iter().filter_map(validity).map(|it| it.not_after.to_unix_duration()).min()
+}
+
+fn fault_of_dates(own: &CertifiedKey) -> Option<String> {
+    let Validity { not_before, not_after } = validity(own.cert.first()?)?;
+    let is_valid =
+        (not_before.to_system_time()..=not_after.to_system_time()).contains(&SystemTime::now());
+    (!is_valid).then(|| format!("it is valid only from {not_before} to {not_after}"))
 }
 
 /// Why the client's certificate was refused, if that is what ended its handshake.
@@ -94,6 +215,19 @@ pub fn refusal_of_certificate(error: &std::io::Error) -> Option<String> {
         rustls::Error::InvalidCertificate(Other(it)) if it.to_string() == "UnsupportedCertVersion" => {
             "it is not of X.509 version 3; sign it again with an extension, such as basicConstraints".to_owned()
         }
+        rustls::Error::InvalidCertificate(Other(it)) if it.to_string() == "CaUsedAsEndEntity" => {
+            "it is marked as an authority's; sign it again with basicConstraints=CA:false".to_owned()
+        }
+        rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer) => {
+            "no authority in --tls-client-ca has signed it, or the client did not send the certificates between".to_owned()
+        }
+        rustls::Error::InvalidCertificate(
+            CertificateError::UnsupportedSignatureAlgorithmContext { .. }
+            | CertificateError::UnsupportedSignatureAlgorithmForPublicKeyContext { .. },
+        ) => "it is signed with SHA-1, or a key in its chain is not RSA, P-256, P-384 or Ed25519".to_owned(),
+        rustls::Error::InvalidCertificate(CertificateError::BadSignature) => {
+            "its signature is not that of the authority that it names, or an RSA key has under 2048 bits".to_owned()
+        }
         rustls::Error::InvalidCertificate(other) => other.to_string(),
         other @ rustls::Error::InvalidCertRevocationList(_) => other.to_string(),
         _ => return None,
@@ -101,20 +235,9 @@ pub fn refusal_of_certificate(error: &std::io::Error) -> Option<String> {
     Some(format!("the client's certificate was refused: {cause}"))
 }
 
-fn read_all<Item: PemObject>(path: &Path) -> Result<Vec<Item>, SetupError> {
-    let items: Result<Vec<_>, _> = Item::pem_file_iter(path).and_then(Iterator::collect);
-    let some =
-        |items: Vec<_>| Some(items).filter(|it| !it.is_empty()).ok_or(pem::Error::NoItemsFound);
-    items.and_then(some).map_err(unreadable(path))
-}
-
-pub fn unreadable(path: &Path) -> impl Fn(pem::Error) -> SetupError {
-    |cause| SetupError::Unreadable { path: path.into(), cause }
-}
-
 /// For a process that has no clients, and so no certificate.
 pub fn self_signed_tls() -> Result<ServerConfig, SetupError> {
-    Ok(Tls::new(&ClientOptions::default())?.for_browsers)
+    Tls::new(&ClientOptions::default())?.for_browsers()
 }
 
 /// Of a certificate's subject, if it has exactly one.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::TransactionId;
@@ -37,6 +39,26 @@ pub struct Activity {
     pub advisory_locks: BTreeSet<AdvisoryLock>,
     pub index_progress: Option<IndexProgress>,
     pub copy_progress: Option<CopyProgress>,
+    pub encryption: Option<Arc<Encryption>>,
+}
+
+/// A connection's TLS, in the words of `pg_stat_ssl`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Encryption {
+    pub version: String,
+    pub cipher: String,
+    pub bits: i32,
+    pub certificate: Option<ClientCertificate>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClientCertificate {
+    pub subject: String,
+    pub issuer: String,
+    /// In decimal.
+    pub serial_number: String,
+    /// Since 1970.
+    pub expiry: Duration,
 }
 
 #[derive(Clone, Debug, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +94,7 @@ impl Activity {
             advisory_locks: BTreeSet::new(),
             index_progress: None,
             copy_progress: None,
+            encryption: None,
         }
     }
 

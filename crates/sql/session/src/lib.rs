@@ -53,7 +53,7 @@ mod utility;
 mod views;
 mod vouching;
 
-pub use activity::{Activity, AdvisoryLock};
+pub use activity::{Activity, AdvisoryLock, ClientCertificate, Encryption};
 pub use advisory::Tenure;
 pub use client::{Client, Columns, Formats, Keepalive, Outcome, Severity, Status, Tag};
 pub use clock::now as read_clock;

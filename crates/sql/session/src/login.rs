@@ -2,8 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidepool_catalog::{ObjectId, Role};
+
+use crate::{Encryption, NodeSessions, Session};
 
 /// Who has logged in.
 pub struct Identity {
@@ -25,5 +28,21 @@ pub(crate) struct Login {
 impl Login {
     pub fn is_worker(&self) -> bool {
         self.process_id == 0
+    }
+}
+
+impl Session {
+    pub fn show_encryption(&self, encryption: Option<Encryption>) {
+        self.activity.lock().encryption = encryption.map(Arc::new);
+    }
+}
+
+impl NodeSessions {
+    /// Of the certificates that its clients have logged in with.
+    pub fn first_certificate_expiry(&self) -> Option<Duration> {
+        let registered = self.registered.lock();
+        let encryptions =
+            registered.values().filter_map(|it| it.activity.lock().encryption.clone());
+        encryptions.filter_map(|it| Some(it.certificate.as_ref()?.expiry)).min()
     }
 }

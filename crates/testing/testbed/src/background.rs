@@ -61,6 +61,10 @@ impl Background {
         self.signal("-CONT");
     }
 
+    pub fn hang_up(&self) {
+        self.signal("-HUP");
+    }
+
     /// Asks it to stop in good order.
     pub fn terminate(&self) {
         self.signal("-TERM");

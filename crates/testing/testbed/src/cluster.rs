@@ -141,6 +141,11 @@ impl Cluster {
         eventually("all are gone", || processes.iter().all(|process| process.find().is_none()));
     }
 
+    /// Has a process read its secret and certificates again. Does not wait for that.
+    pub fn hang_up(&self, name: &str) {
+        self.signal(name, Signal::HUP);
+    }
+
     pub fn pause(&self, name: &str) {
         self.signal(name, Signal::STOP);
     }

@@ -12,6 +12,7 @@
 //! Everything here panics when it fails. A cluster stops when it is dropped, or when the test's
 //! process dies, and shows the end of its logs if the test has failed.
 
+mod authority;
 mod background;
 mod cluster;
 mod peer;
@@ -24,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+pub use authority::Authority;
 pub use background::{Background, spawn_pausable};
 pub use cluster::{Cluster, PASSWORD};
 pub use peer::Postgres;

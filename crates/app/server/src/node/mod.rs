@@ -9,6 +9,7 @@
 //! | door | new clients until their startup packet, and cancel requests | `door`, `logins` |
 //! | capture | the change feed, on one node, while there is a slot | `feed` |
 //! | spool | a batch of the logs, on one node, while a backup is behind | `spool` |
+//! | reload | SIGHUP | `../hangups` |
 //! | main | makes links, answers questions, handles signals | this one |
 
 mod admission;
@@ -124,6 +125,8 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<Option<Successo
         let (report, reports) = mpsc::unbounded_channel();
         let node = Arc::new(Process::new(options, report)?);
         let mut signals = StopSignals::catch()?;
+        let clients = node.clients.clone();
+        crate::hangups::on_hangup(move || clients.reload())?;
         let sql = match crate::program::inherited_listener()? {
             Some(inherited) => {
                 node.door_is_open.send_replace(false);
@@ -160,7 +163,7 @@ pub fn run_node(options: NodeOptions, console: Router) -> Result<Option<Successo
         }
 
         tokio::spawn(node.clone().log_obstacles());
-        http::start(http, node.clone(), console, node.clients.tls().clone())?;
+        http::start(http, node.clone(), console, node.clients.tls()?)?;
         door::start(node.clone(), sql, inboxes)?;
         tokio::spawn(node.clone().accept_calls(peers, doors, links));
         tokio::spawn(node.clients.clone().keep_time());

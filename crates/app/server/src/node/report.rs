@@ -250,6 +250,10 @@ impl Monitored for Process {
             && (self.is_draining.load(Ordering::Relaxed) || supervisor.demotion().is_some())
     }
 
+    fn has_reload_of_tls_failed(&self) -> bool {
+        self.clients.has_reload_failed()
+    }
+
     fn export(&self, metrics: &mut Exposition) {
         let (numbers, mut tally) = self.numbers();
         // An alert goes by its increase, which the first sample of a series does not have.
@@ -262,6 +266,9 @@ impl Monitored for Process {
         }
         let errors = tally.errors.into_iter().map(|(code, count)| (("sqlstate", code), count));
         metrics.counters("engine_errors_total", "Requests of SQL that the engine failed.", errors);
+        let expiries = self.clients.expiries().map(|(of, time)| (("of", of), time.as_secs()));
+        let help = "When the first of the certificates or revocation lists in use expires.";
+        metrics.gauges("certificate_expiry_timestamp_seconds", help, expiries);
         let causes = Cause::NAMES.map(|cause| ("cause", cause));
         let help = "How long SQL waited for the engine, by what it had asked for.";
         metrics.histograms("wait_seconds", help, causes.into_iter().zip(tally.waits));

@@ -86,6 +86,8 @@ pub(super) fn all(process: &Arc<Process>) -> Vec<VirtualSource> {
             tuples_total: Int8, tuples_done: Int8, partitions_total: Int8, partitions_done: Int8),
         view!("tidepool_queued_rows", queued_rows, table_name: Text, index_name: Text, key: Text,
             owner: Text, holders: Int8, waiters: Int8, reason: Text),
+        view!("pg_stat_ssl", encryption, pid: Int4, ssl: Bool, version: Text, cipher: Text, bits: Int4,
+            client_dn: Text, client_serial: NUMERIC, issuer_dn: Text),
     ];
     let define = |(id, Definition { name, columns, rows })| {
         let process = process.clone();
@@ -242,6 +244,30 @@ async fn postgres_activity(process: &Process, viewer: &Viewer) -> Rows {
             row![activity.transaction.map(locks::xid), Value::Null, Value::Null, Value::Null];
         let [work, kind] = [work, kind].map(|values| private(viewer, &activity, values));
         [who, work, row![query(viewer, &activity)], kind, rest].concat()
+    };
+    let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
+    answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()
+}
+
+async fn encryption(process: &Process, viewer: &Viewer) -> Rows {
+    let make = |Session { activity, .. }| {
+        let tls = activity.encryption.as_deref();
+        let certificate = tls.and_then(|it| it.certificate.as_ref());
+        let details = row![
+            tls.is_some(),
+            tls.map(|it| &it.version),
+            tls.map(|it| &it.cipher),
+            tls.map(|it| it.bits),
+            certificate.map(|it| &it.subject),
+            certificate.and_then(|it| Value::parse(
+                &it.serial_number,
+                &Type::NUMERIC,
+                &Context::default()
+            )
+            .ok()),
+            certificate.map(|it| &it.issuer),
+        ];
+        [row![activity.process_id], private(viewer, &activity, details)].concat()
     };
     let answers = ask_members::<Sessions>(process, || ForNode::Sessions).await;
     answers.flat_map(|(_, answer)| answer.unwrap_or_default().sessions).map(make).collect()

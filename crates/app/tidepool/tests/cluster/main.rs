@@ -92,6 +92,7 @@ mod refusals;
 mod replaced_rows;
 mod reruns;
 mod rights;
+mod rotation;
 mod round_trip;
 mod schema;
 mod sequences;

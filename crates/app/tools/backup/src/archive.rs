@@ -14,7 +14,6 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Change, ClusterId, Incarnation, Timestamp};
-use tidepool_net::Secret;
 use tidepool_server::Fingerprint;
 use tidepool_txn::RowKey;
 use tokio::time::Instant;
@@ -136,7 +135,7 @@ pub(crate) struct Archive {
     store: Arc<dyn ObjectStore>,
     /// The same without a limit on the wait for an answer, which comes only when all of a file has been sent.
     for_puts: Arc<dyn ObjectStore>,
-    key: Option<Secret>,
+    key: Option<tidepool_net::Key>,
     directory: Option<PathBuf>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
@@ -150,7 +149,7 @@ pub(crate) struct Archive {
 impl Archive {
     /// `place` is a directory, or `s3://BUCKET/PREFIX` with the usual `AWS_` variables.
     pub fn open(place: &str, options: &KeyOptions, create: bool) -> Result<Archive, Error> {
-        let key = options.key_file.as_deref().map(Secret::from_file).transpose()?;
+        let key = options.key_file.as_deref().map(tidepool_net::Key::for_data).transpose()?;
         let name = Arc::from(place);
         if place.trim() != place {
             return Err(Error::Padded(format!("{place:?}")));

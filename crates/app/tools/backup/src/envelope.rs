@@ -13,7 +13,7 @@
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidepool_net::Secret;
+use tidepool_net::Key;
 
 use crate::Error;
 
@@ -32,7 +32,7 @@ type Salt = [u8; 32];
 
 pub(crate) fn seal(
     name: &str,
-    key: Option<&Secret>,
+    key: Option<&Key>,
     label: &[u8],
     contents: &impl Serialize,
 ) -> Vec<u8> {
@@ -60,7 +60,7 @@ pub(crate) fn seal(
 /// With a key, a file that is not encrypted is refused: anyone could have written it.
 pub(crate) fn open<Contents: DeserializeOwned>(
     name: &str,
-    key: Option<&Secret>,
+    key: Option<&Key>,
     file: &[u8],
 ) -> Result<Contents, Error> {
     let damaged = |problem| Error::Damaged { file: name.to_owned(), problem };
@@ -118,7 +118,7 @@ fn decompress(body: &[u8]) -> Option<Vec<u8>> {
     Some(plain)
 }
 
-fn file_key(key: &Secret, salt: &Salt, name: &str) -> LessSafeKey {
+fn file_key(key: &Key, salt: &Salt, name: &str) -> LessSafeKey {
     let bytes = key.derive("backup", &[salt, name.as_bytes()].concat());
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).expect("it has the right length"))
 }
@@ -138,7 +138,7 @@ mod tests {
 
     #[test]
     fn only_the_key_opens_a_file_and_only_under_its_name() {
-        let [ours, theirs] = [b'a', b'b'].map(|letter| Secret::new(&[letter; 32]).unwrap());
+        let [ours, theirs] = [b'a', b'b'].map(|letter| Key::new(&[letter; 32]).unwrap());
         let file = seal("one", Some(&ours), b"label", &"a balance");
         assert!(!file.windows(7).any(|it| it == b"balance"));
         assert_eq!(open::<String>("one", Some(&ours), &file).unwrap(), "a balance");

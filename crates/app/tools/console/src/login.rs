@@ -6,10 +6,9 @@
 use std::time::{Duration, SystemTime};
 
 use subtle::ConstantTimeEq;
-use tidepool_net::Secret;
+use tidepool_net::{Key, Secret};
 
 /// The role that a token was given to, and a mark of the password that it had.
-#[derive(Debug, PartialEq)]
 pub(crate) struct Holder {
     pub user: String,
     mark: String,
@@ -17,25 +16,33 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn new(secret: &Secret, user: &str, verifier: &str) -> Holder {
-        let mark = hex::encode(&secret.derive("console password", verifier.as_bytes())[..8]);
-        Holder { user: user.to_owned(), mark }
+        Holder { user: user.to_owned(), mark: mark(&secret.key(), verifier) }
     }
+
+    pub fn still_has(&self, secret: &Secret, verifier: &str) -> bool {
+        secret.keys().iter().any(|key| mark(key, verifier) == self.mark)
+    }
+}
+
+fn mark(key: &Key, verifier: &str) -> String {
+    hex::encode(&key.derive("console password", verifier.as_bytes())[..8])
 }
 
 /// A token that belongs to no role.
 pub fn token(secret: &Secret, life: Duration) -> String {
-    signed(secret, &(unix_time() + life.as_secs()).to_string())
+    signed(&secret.key(), &(unix_time() + life.as_secs()).to_string())
 }
 
 pub(crate) fn token_for(secret: &Secret, life: Duration, holder: &Holder) -> String {
     let (expiry, user) = (unix_time() + life.as_secs(), hex::encode(&holder.user));
-    signed(secret, &format!("{expiry}.{user}.{}", holder.mark))
+    signed(&secret.key(), &format!("{expiry}.{user}.{}", holder.mark))
 }
 
 /// `None` unless the token is of this cluster and has not expired. Otherwise its holder, if any.
 pub(crate) fn read(secret: &Secret, token: &str) -> Option<Option<Holder>> {
     let claims = token.split_once('-')?.0;
-    let is_ours: bool = signed(secret, claims).as_bytes().ct_eq(token.as_bytes()).into();
+    let has_signed = |key| signed(key, claims).as_bytes().ct_eq(token.as_bytes()).into();
+    let is_ours = secret.keys().iter().any(has_signed);
     let mut claims = claims.split('.');
     if !is_ours || unix_time() >= claims.next()?.parse().ok()? {
         return None;
@@ -45,8 +52,8 @@ pub(crate) fn read(secret: &Secret, token: &str) -> Option<Option<Holder>> {
     Some(Some(Holder { user, mark: claims.next()?.to_owned() }))
 }
 
-fn signed(secret: &Secret, claims: &str) -> String {
-    format!("{claims}-{}", hex::encode(&secret.derive("console token", claims.as_bytes())[..16]))
+fn signed(key: &Key, claims: &str) -> String {
+    format!("{claims}-{}", hex::encode(&key.derive("console token", claims.as_bytes())[..16]))
 }
 
 fn unix_time() -> u64 {

@@ -142,8 +142,7 @@ async fn require_login(
         let asking = console.operator.console_verifier(&holder.user);
         match tokio::time::timeout(ROLE_PATIENCE, asking).await {
             Ok(Ok(now)) => {
-                let now = now.map(|it| login::Holder::new(&console.secret, &holder.user, &it.0));
-                if now != Some(holder) {
+                if !now.is_some_and(|it| holder.still_has(&console.secret, &it.0)) {
                     return login_page(caller, "");
                 }
             }

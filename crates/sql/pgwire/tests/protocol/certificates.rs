@@ -1,57 +1,20 @@
 //! Certificates and lists of revoked ones, as OpenSSL makes them.
 
-use std::path::PathBuf;
 use std::process::Command;
 
-use tempfile::TempDir;
 use tidepool_pgwire::{ClientOptions, Server};
-use tidepool_testbed::succeed;
+use tidepool_testbed::Authority;
 
 use crate::server::TestServer;
 
-const EXTENSIONS: &str = "-extfile extensions";
-const KEY: &str = "-nodes -newkey ec -pkeyopt ec_paramgen_curve:prime256v1";
+const EXTENSIONS: &str = Authority::EXTENSIONS;
 
-struct Authority(TempDir);
+trait Clients {
+    fn options(&self, lists: &str) -> ClientOptions;
+    fn logs_in(&self, server: &TestServer, parameters: &str) -> bool;
+}
 
-impl Authority {
-    fn new() -> Authority {
-        let it = Authority(tempfile::tempdir().unwrap());
-        it.openssl(&format!("req -x509 {KEY} -keyout ca.key -out ca.crt -subj /CN=bank"));
-        let section = "database=index\ndefault_md=sha256\ndefault_crl_days=30\n";
-        it.write(
-            "ca.cnf",
-            &format!("[ca]\ndefault_ca=v2\n[v2]\n{section}crlnumber=number\n[v1]\n{section}"),
-        );
-        it.write("index", "");
-        it.write("number", "FF\n");
-        it.write("extensions", "basicConstraints=CA:false\n");
-        it
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
-    }
-
-    fn write(&self, name: &str, text: &str) {
-        std::fs::write(self.path(name), text).unwrap();
-    }
-
-    fn openssl(&self, line: &str) -> String {
-        succeed(Command::new("openssl").args(line.split_whitespace()).current_dir(self.0.path()))
-    }
-
-    fn issue(&self, name: &str, how: &str) {
-        self.openssl(&format!("req -new {KEY} -keyout {name}.key -out request -subj /CN={name}"));
-        self.openssl(&format!(
-            "x509 -req -in request -CA ca.crt -CAkey ca.key -out {name}.crt {how}"
-        ));
-    }
-
-    fn ca(&self, line: &str) -> String {
-        self.openssl(&format!("ca -config ca.cnf -cert ca.crt -keyfile ca.key {line}"))
-    }
-
+impl Clients for Authority {
     fn options(&self, lists: &str) -> ClientOptions {
         self.write("lists", lists);
         let [tls_client_ca, tls_client_crl] = ["ca.crt", "lists"].map(|it| Some(self.path(it)));
@@ -64,7 +27,7 @@ impl Authority {
             "host=localhost hostaddr=127.0.0.1 port={} user=tidepool {parameters}",
             server.port
         ));
-        psql.args(["-Xwc", "SELECT"]).current_dir(self.0.path()).output().unwrap().status.success()
+        psql.args(["-Xwc", "SELECT"]).current_dir(self.path("")).output().unwrap().status.success()
     }
 }
 
@@ -72,7 +35,7 @@ const CERTIFIED: &str = "sslmode=require sslcert=tidepool.crt sslkey=tidepool.ke
 
 #[test]
 fn any_list_revokes_wherever_it_is_in_the_file() {
-    let bank = Authority::new();
+    let bank = Authority::default();
     bank.issue("tidepool", EXTENSIONS);
     let same_second = "-gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20990101000000Z";
     let old = bank.ca(same_second);
@@ -91,7 +54,7 @@ fn any_list_revokes_wherever_it_is_in_the_file() {
 
 #[test]
 fn an_authority_with_a_new_key_has_lists_for_both() {
-    let [old, new] = [(); 2].map(|()| Authority::new());
+    let [old, new] = [(); 2].map(|()| Authority::default());
     let both = [&old, &new];
     both.iter().for_each(|it| it.issue("tidepool", &format!("{EXTENSIONS} -set_serial 7")));
     let options = old.options(&both.map(|it| it.ca("-gencrl")).concat());
@@ -110,7 +73,7 @@ fn an_authority_with_a_new_key_has_lists_for_both() {
 
 #[test]
 fn no_part_of_the_file_is_passed_over() {
-    let bank = Authority::new();
+    let bank = Authority::default();
     let list = bank.ca("-gencrl");
     for damaged in [&list[..100], &list[100..], "0\u{2}\u{1}\u{1}"] {
         for lists in [[&list, damaged], [damaged, &list]] {
@@ -121,7 +84,7 @@ fn no_part_of_the_file_is_passed_over() {
 
 #[test]
 fn a_list_that_has_expired_admits_no_one_until_it_is_renewed() {
-    let bank = Authority::new();
+    let bank = Authority::default();
     bank.issue("tidepool", EXTENSIONS);
     let expired =
         bank.ca("-gencrl -crl_lastupdate 20200101000000Z -crl_nextupdate 20200201000000Z");
@@ -133,7 +96,7 @@ fn a_list_that_has_expired_admits_no_one_until_it_is_renewed() {
 
 #[test]
 fn a_revocation_needs_no_restart_and_outlasts_a_damaged_file() {
-    let bank = Authority::new();
+    let bank = Authority::default();
     bank.issue("tidepool", EXTENSIONS);
     let server = TestServer::with(bank.options(&bank.ca("-gencrl")));
     bank.write("lists", "-----BEGIN X509 CRL-----\n");
@@ -147,14 +110,14 @@ fn a_revocation_needs_no_restart_and_outlasts_a_damaged_file() {
 
 #[test]
 fn a_list_of_version_1_is_refused_with_the_remedy() {
-    let bank = Authority::new();
+    let bank = Authority::default();
     let refusal = Server::new(&bank.options(&bank.ca("-name v1 -gencrl"))).err().unwrap();
     assert!(refusal.to_string().contains("crlnumber"), "{refusal}");
 }
 
 #[test]
 fn a_nodes_certificate_needs_no_extensions_but_must_match_its_key() {
-    let bank = Authority::new();
+    let bank = Authority::default();
     bank.issue("localhost", "");
     let options = |key| ClientOptions {
         tls_certificate: Some(bank.path("localhost.crt")),
@@ -167,4 +130,75 @@ fn a_nodes_certificate_needs_no_extensions_but_must_match_its_key() {
     );
     assert!(bank.logs_in(&TestServer::with(options("localhost.key")), &verified));
     assert!(Server::new(&options("ca.key")).is_err());
+}
+
+fn showing(bank: &Authority, chain: &str, key: &str) -> ClientOptions {
+    ClientOptions {
+        tls_certificate: Some(bank.path(chain)),
+        tls_key: Some(bank.path(key)),
+        ..Default::default()
+    }
+}
+
+#[test]
+fn files_work_as_authorities_and_editors_write_them() {
+    let bank = Authority::default();
+    ["localhost", "tidepool"].iter().for_each(|name| bank.issue(name, EXTENSIONS));
+    bank.write("lists", &bank.ca("-gencrl"));
+    let works = |chain, key, authority, lists| {
+        let [tls_client_ca, tls_client_crl] = [authority, lists].map(|it| Some(bank.path(it)));
+        let server = TestServer::with(ClientOptions {
+            tls_client_ca,
+            tls_client_crl,
+            ..showing(&bank, chain, key)
+        });
+        bank.logs_in(&server, &format!("{CERTIFIED} sslmode=verify-full sslrootcert=ca.crt"))
+    };
+    let savings: [fn(&str) -> Vec<u8>; 4] = [
+        |text| format!("\u{feff}{text}").replace('\n', "\r\n").into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        |text| format!("Bag Attributes\n  {}", text.replace('\n', " \n  ")).into(),
+        |text| text.trim_end().into(),
+    ];
+    for save in savings {
+        for name in ["localhost.crt", "localhost.key", "ca.crt", "lists"] {
+            std::fs::write(bank.path(&format!("saved {name}")), save(&bank.read(name))).unwrap();
+        }
+        assert!(works("saved localhost.crt", "saved localhost.key", "saved ca.crt", "saved lists"));
+    }
+    bank.write(
+        "all",
+        &["ca.crt", "localhost.key", "localhost.crt"]
+            .map(|it| bank.read(it).trim_end().to_owned())
+            .concat(),
+    );
+    assert!(works("all", "all", "ca.crt", "lists"));
+    for (kind, name) in
+        [("x509", "localhost.crt"), ("pkey", "localhost.key"), ("x509", "ca.crt"), ("crl", "lists")]
+    {
+        bank.openssl(&format!("{kind} -in {name} -outform DER -out {name}.der"));
+    }
+    assert!(works("localhost.crt.der", "localhost.key.der", "ca.crt.der", "lists.der"));
+}
+
+#[test]
+fn a_file_that_cannot_be_used_is_named_with_the_cause() {
+    let bank = Authority::default();
+    bank.issue("localhost", EXTENSIONS);
+    bank.openssl("pkey -in localhost.key -aes128 -passout pass:word -out locked");
+    bank.openssl(
+        "pkcs12 -export -in localhost.crt -inkey localhost.key -passout pass: -out bundle",
+    );
+    bank.openssl("genrsa -out short 1024");
+    for (chain, key, words) in [
+        ("localhost.crt", "locked", "locked: the key has a passphrase"),
+        ("bundle", "localhost.key", "openssl pkcs12"),
+        ("localhost.crt", "bundle", "openssl pkcs12"),
+        ("localhost.crt", "short", "short: the key is not RSA of 2048"),
+        ("request", "localhost.key", "yet to be signed"),
+        ("localhost.key", "localhost.crt", "it has no certificate"),
+    ] {
+        let refusal = Server::new(&showing(&bank, chain, key)).err().unwrap().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+    }
 }

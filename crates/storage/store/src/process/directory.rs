@@ -19,7 +19,7 @@ use rustix::io::Errno;
 
 use parking_lot::Mutex;
 use tidepool_base::{Format, StoreId};
-use tidepool_net::Secret;
+use tidepool_net::Key;
 use tidepool_store_client::Lane;
 
 const MARKER_PREFIX: &str = "tidepool-store-";
@@ -113,7 +113,7 @@ impl DataDirectory {
     }
 
     /// Refuses any other key than the one that the data was written with, which would look like damage.
-    pub fn with_key(self, key: Option<&Secret>) -> Result<DataDirectory, DirectoryError> {
+    pub fn with_key(self, key: Option<&Key>) -> Result<DataDirectory, DirectoryError> {
         let failed = |source| DirectoryError::Io { path: self.path.clone(), source };
         let refuse = |problem| Err(DirectoryError::Key { path: self.path.clone(), problem });
         let names = entry_names(&self.path).map_err(failed)?;
@@ -291,7 +291,7 @@ mod tests {
     fn takes_one_with_a_key_too() {
         let root = tempfile::tempdir().unwrap();
         fs::create_dir_all(root.path().join("logs/lost+found")).unwrap();
-        let key = Secret::new(&[b'k'; 32]).unwrap();
+        let key = Key::new(&[b'k'; 32]).unwrap();
         DataDirectory::open(root.path()).unwrap().with_key(Some(&key)).unwrap();
     }
 

@@ -1,0 +1,93 @@
+//! The secrets that are valid now: that of the secret file, and during a rotation that of `FILE.new`.
+//!
+//! **Invariant: two processes can make a link as long as they have one secret in common.** A callee accepts each of
+//! its secrets, and a caller tries each in turn. The handshake itself knows of only one.
+//!
+//! A process reads each file once, and again only in [`reload_secrets`]. So all its parts agree.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::{Key, SecretError};
+
+/// Never empty.
+pub(crate) type Keyring = Arc<Mutex<Vec<Key>>>;
+
+static FILES: Mutex<Files> =
+    Mutex::new(Files { secrets: Vec::new(), keys: Vec::new(), has_reload_failed: false });
+
+struct Files {
+    secrets: Vec<(PathBuf, Keyring)>,
+    /// Those that data is encrypted with.
+    keys: Vec<PathBuf>,
+    has_reload_failed: bool,
+}
+
+pub(crate) fn open(path: &Path) -> Result<Keyring, SecretError> {
+    let secrets = &mut FILES.lock().secrets;
+    if let Some((_, keyring)) = secrets.iter().find(|it| it.0 == path) {
+        return Ok(keyring.clone());
+    }
+    let keyring = Keyring::new(read(path)?.into());
+    secrets.push((path.into(), keyring.clone()));
+    Ok(keyring)
+}
+
+pub(crate) fn note_key_file(path: &Path) {
+    let keys = &mut FILES.lock().keys;
+    if !keys.iter().any(|it| it == path) {
+        keys.push(path.into());
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<Key>, SecretError> {
+    // The new one is read first, so that it is not missed while it is moved over the old.
+    let new = match Key::read(&path.with_added_extension("new")) {
+        Err(SecretError::Unreadable { source, .. }) if source.kind() == ErrorKind::NotFound => None,
+        outcome => Some(outcome),
+    };
+    let mut keys = vec![Key::read(path)?];
+    keys.extend(new.transpose()?);
+    keys.dedup();
+    Ok(keys)
+}
+
+/// Reads the process's secret files again. One that can't be used leaves the earlier secrets in force.
+pub fn reload_secrets() {
+    let (secrets, key_files) = {
+        let files = FILES.lock();
+        (files.secrets.clone(), files.keys.clone())
+    };
+    let mut has_failed = false;
+    for (path, keyring) in secrets {
+        match reload(&path, &keyring, &key_files) {
+            Ok(valid) => tracing::info!(valid, "read the secret again"),
+            Err(error) => {
+                has_failed = true;
+                tracing::error!(%error, "kept the earlier secret");
+            }
+        }
+    }
+    FILES.lock().has_reload_failed = has_failed;
+}
+
+fn reload(path: &Path, keyring: &Keyring, key_files: &[PathBuf]) -> Result<usize, SecretError> {
+    let (read, place) = (read(path)?, path.canonicalize().ok());
+    let encrypts_data = key_files.iter().any(|it| it.canonicalize().ok() == place);
+    let keys = &mut *keyring.lock();
+    if encrypts_data && read.iter().any(|it| !keys.contains(it)) {
+        return Err(SecretError::EncryptsData(path.display().to_string()));
+    }
+    keys.iter().filter(|it| !read.contains(it)).for_each(Key::retire);
+    // Links hold the earlier copy of a key, and go by its retirement.
+    let earlier = |key: Key| keys.iter().find(|it| **it == key).cloned().unwrap_or(key);
+    *keys = read.into_iter().map(earlier).collect();
+    Ok(keys.len())
+}
+
+pub fn has_reload_of_secrets_failed() -> bool {
+    FILES.lock().has_reload_failed
+}
