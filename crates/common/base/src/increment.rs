@@ -52,6 +52,10 @@ impl Amount {
         }
     }
 
+    pub fn digits(self) -> i128 {
+        self.digits
+    }
+
     pub fn scale(self) -> u8 {
         self.scale
     }

@@ -131,6 +131,11 @@ impl Homes {
         Incarnation(start.0 + (((hash >> 32) * u64::from(end.0 - start.0)) >> 32) as u32)
     }
 
+    #[inline]
+    pub fn prefetch(&self, page: PageId) {
+        self.buckets.get(Bucket::of(page).index()).inspect(|&it| tidepool_base::prefetch(it));
+    }
+
     /// The shards among which its pages are divided.
     #[inline]
     pub fn of_bucket(&self, bucket: Bucket) -> Range<Incarnation> {

@@ -53,7 +53,8 @@ impl PageCache {
         let is_over_quota = self.intake.count(operation.transaction.number);
         let comes_in_crowds = match &operation.action {
             Action::Lock { want, wait, .. } => {
-                want.is_brief || !wait && matches!(want.premise, Premise::Successor { .. })
+                let is_successor = matches!(want.premise, Premise::Successor { .. });
+                want.is_brief || !wait && (is_successor || want.is_ranked)
             }
             replayed => matches!(replayed, Action::Install { .. }),
         };
@@ -82,6 +83,7 @@ impl PageCache {
             let leaves = self.router.routes.find_leaves(&keyed.collect::<Batch<_>>());
             for (operation, leaf) in self.intake.claims.iter_mut().zip(&leaves) {
                 operation.page.number = leaf.unwrap_or(ROOT);
+                self.site.homes.prefetch(operation.page);
             }
             let is_likely_here = |it: &&Operation| self.site.homes.of(it.page) == self.site.me;
             if self.site.is_open {
@@ -278,7 +280,25 @@ impl PageCache {
         }
     }
 
-    pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
+    /// [`PageCache::handle_message`], for an operation.
+    #[inline]
+    pub fn handle_operation(&mut self, operation: Operation) {
+        self.dispatch(operation);
+        self.deliver_own_messages();
+    }
+
+    /// Whether an answer that has come would be the next [`Event`]. If so it is noted, and the caller is to handle it.
+    #[inline]
+    pub fn may_skip_queue(&mut self, from: Incarnation, answer: &Answer) -> bool {
+        let outbox = &self.site.outbox;
+        let may_skip = answer.transaction != 0 && outbox.events.is_empty() && outbox.own.is_empty();
+        if may_skip {
+            self.note_owner(from, answer);
+        }
+        may_skip
+    }
+
+    fn note_owner(&mut self, from: Incarnation, answer: &Answer) {
         if self.site.is_open
             && from != self.site.me
             && (!matches!(answer.outcome, Outcome::Installed)
@@ -287,6 +307,10 @@ impl PageCache {
             let is_away = from != self.site.homes.of(answer.page);
             self.site.owner_hints.note(answer.page, is_away.then_some(from));
         }
+    }
+
+    pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
+        self.note_owner(from, &answer);
         match answer.transaction {
             0 => self.handle_writer_state(answer),
             _ => self.site.outbox.events.push_back(Event::Answer { from, answer }),
@@ -357,8 +381,18 @@ impl PageCache {
     }
 
     /// Prepares for operations that are about to be handled.
-    pub fn warm<'a>(&self, operations: impl Iterator<Item = &'a Operation>) {
-        self.pool.warm_pages(operations.filter_map(|it| Some((it.page, Some(it.key()?)))));
+    pub(crate) fn warm<'a>(&self, operations: impl Iterator<Item = &'a Operation>) {
+        self.warm_keys(operations.filter_map(|it| Some((it.page, it.key()?))));
+    }
+
+    pub fn warm_keys<'a>(&self, keys: impl Iterator<Item = (PageId, &'a [u8])>) {
+        self.pool.warm_pages(keys.map(|(page, key)| (page, Some(key))));
+    }
+
+    /// Prepares for an answer from that page, or an operation that is sent there.
+    #[inline]
+    pub fn warm_home(&self, page: PageId) {
+        self.site.homes.prefetch(page);
     }
 }
 

@@ -187,8 +187,15 @@ impl PageCache {
     }
 
     /// Messages to this node itself are queued like any other, so no handler is re-entered.
+    #[inline]
     pub(crate) fn deliver_own_messages(&mut self) {
-        while let Some(message) = self.site.outbox.own.pop_front() {
+        while !self.site.outbox.own.is_empty() {
+            self.deliver_own_message();
+        }
+    }
+
+    fn deliver_own_message(&mut self) {
+        if let Some(message) = self.site.outbox.own.pop_front() {
             self.receive(self.site.me, message, true);
         }
     }

@@ -12,7 +12,8 @@ use crate::message::Operation;
 use crate::pool::{Owned, Pool};
 
 impl Operation {
-    pub(crate) fn key(&self) -> Option<&[u8]> {
+    #[inline]
+    pub fn key(&self) -> Option<&[u8]> {
         let Some(Position::At(key)) = self.action.position() else { return None };
         Some(key)
     }
@@ -21,7 +22,8 @@ impl Operation {
 impl Pool {
     /// Each with a key to search for, or with none for a write and a prune.
     pub fn warm_pages<'a>(&self, pages: impl Iterator<Item = (PageId, Option<&'a [u8]>)>) {
-        let wanted: Batch<_> = pages.collect();
+        let mut wanted = Batch::new();
+        pages.for_each(|it| wanted.push(it));
         let mut found = Batch::<(&Owned, _)>::new();
         for &(page, key) in &wanted {
             if let Some(owned) = self.owned.get(&page) {

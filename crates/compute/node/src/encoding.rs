@@ -19,11 +19,13 @@ impl Flavor for Appender<'_> {
         Ok(())
     }
 
-    /// Most fields take one byte, which is not worth a call of `memcpy`.
+    /// Most fields take a few bytes, which are not worth a call of `memcpy`.
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            [first, second, third] => self.0.extend_from_slice(&[first, second, third]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

@@ -162,13 +162,16 @@ impl Services {
         self.outbox.messages.contribute(part);
     }
 
+    #[inline]
     pub fn forward_cache_messages(&mut self) {
-        for (to, message) in self.cache.outbox().messages.drain(..) {
-            if message.passes_on_hot_row() && !self.traffic.forbids_hurry() {
-                self.outbox.messages.hurry(self.now);
-            }
-            self.outbox.messages.send(to, Message::Cache(message));
+        let messages = &mut self.cache.outbox().messages;
+        if messages.is_empty() {
+            return;
         }
+        if messages.iter().any(|(_, it)| it.passes_on_hot_row()) && !self.traffic.forbids_hurry() {
+            self.outbox.messages.hurry(self.now);
+        }
+        self.outbox.messages.send_for_cache(messages);
     }
 
     /// Others are queued behind this shard for a hot row.

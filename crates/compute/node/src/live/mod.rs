@@ -5,6 +5,7 @@
 //! calls [`LiveShard::flush`], and carries out what the `poll_` methods return.
 
 mod confirming;
+mod mail;
 mod requests;
 mod status;
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
 use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted, prefetch};
-use tidepool_cache::{Event, Message as CacheMessage, REPLAY_NUMBER, WARMING_BATCH};
+use tidepool_cache::{Answer, Event, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_protocol::Pushdown;
 
 pub use self::status::Status;
@@ -42,8 +43,6 @@ pub struct LiveShard {
     postponed: PostponedView,
     reporter: Reporter,
     coordinator: Option<Coordinator>,
-    /// Messages that are read, and are about to be handled together.
-    inbox: Vec<(Incarnation, Epoch, Message)>,
     /// Kept for its memory.
     mail: Mail,
     trees_made: u64,
@@ -78,7 +77,6 @@ impl LiveShard {
             postponed: PostponedView::default(),
             reporter: Reporter::default(),
             coordinator: None,
-            inbox: Vec::new(),
             mail: Mail::default(),
             trees_made: 0,
             seeks_confirmation: false,
@@ -89,48 +87,11 @@ impl LiveShard {
         &self.services.outbox.messages.switch
     }
 
-    /// Handles the messages in its mailbox, as a flush does too. The more at once, the cheaper.
-    pub fn take_mail(&mut self, now: Moment) {
-        let messages = &self.services.outbox.messages;
-        if self.services.standing.is_abandoned || !messages.mailbox().has_mail() {
-            return;
-        }
-        let mut mail = std::mem::take(&mut self.mail);
-        messages.mailbox().take(messages.node, &mut mail);
-        self.services.advance(now);
-        mail.drain(|from, epoch, message| {
-            self.inbox.push((from, epoch, message));
-            if self.inbox.len() >= 2 * WARMING_BATCH {
-                self.handle_inbox();
-            }
-        });
-        self.handle_inbox();
-        self.mail = mail;
-        self.settle_waivers();
-    }
-
     fn settle_waivers(&mut self) {
         if self.services.cache.has_waivers_to_settle() {
             self.services.cache.settle_waivers(&self.transactions.trees_with_unclaimed_writes());
             self.settle();
         }
-    }
-
-    fn handle_inbox(&mut self) {
-        let mut inbox = std::mem::take(&mut self.inbox);
-        self.services.cache.warm(inbox.iter().filter_map(|(_, _, message)| match message {
-            Message::Cache(CacheMessage::Operation(operation)) => Some(operation),
-            Message::Cache(CacheMessage::Answer(answer)) => {
-                self.transactions.get(answer.transaction).inspect(|&it| prefetch(it));
-                None
-            }
-            _ => None,
-        }));
-        for (from, epoch, message) in inbox.drain(..) {
-            self.handle_message(from, epoch, message);
-            self.settle();
-        }
-        self.inbox = inbox;
     }
 
     fn handle_message(&mut self, from: Incarnation, epoch: Epoch, message: Message) {
@@ -515,19 +476,33 @@ impl LiveShard {
 
     /// Runs whatever an input has set off inside this shard. Handlers only queue such things, so
     /// none is ever entered twice.
+    #[inline]
     fn settle(&mut self) {
+        let shard = &mut self.services;
+        if !(shard.cache.outbox().events.is_empty() && shard.outbox.own.is_empty()) {
+            self.handle_own_input();
+        }
+        self.services.forward_cache_messages();
+    }
+
+    #[inline]
+    fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
+        let LiveShard { services: shard, transactions, recovery, .. } = self;
+        if answer.transaction == REPLAY_NUMBER {
+            recovery.replay.handle_answer(shard)
+        } else if recovery.relock.awaits(&answer) {
+            recovery.relock.handle_answer(shard, transactions, from, answer)
+        } else {
+            transactions.with(answer.transaction, |it| it.handle_answer(shard, from, answer))
+        }
+    }
+
+    fn handle_own_input(&mut self) {
         loop {
-            let LiveShard { services: shard, transactions, recovery, .. } = self;
+            let LiveShard { services: shard, transactions, .. } = self;
             if let Some(event) = shard.cache.outbox().events.pop_front() {
                 match event {
-                    Event::Answer { answer, .. } if answer.transaction == REPLAY_NUMBER => {
-                        recovery.replay.handle_answer(shard)
-                    }
-                    Event::Answer { from, answer } if recovery.relock.awaits(&answer) => {
-                        recovery.relock.handle_answer(shard, transactions, from, answer)
-                    }
-                    Event::Answer { from, answer } => transactions
-                        .with(answer.transaction, |it| it.handle_answer(shard, from, answer)),
+                    Event::Answer { from, answer } => self.handle_answer(from, answer),
                     Event::Probe(probe) => transactions.handle_probe(shard, probe),
                     Event::Awaited { owner, transaction } => {
                         transactions.with(transaction, |it| it.handle_awaited(shard, owner))
@@ -544,7 +519,7 @@ impl LiveShard {
                 let (me, epoch) = (shard.me, shard.standing.view.epoch);
                 self.handle_message(me, epoch, message);
             } else {
-                return shard.forward_cache_messages();
+                return;
             }
         }
     }

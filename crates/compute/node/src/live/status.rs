@@ -13,7 +13,8 @@ use crate::metrics::Metrics;
 use crate::standing::{NO_LEASE, UNHEARD_PEER};
 use crate::transactions::table_locks::TableLockUse;
 use crate::transport::channel::HEADER_BYTES;
-use crate::transport::section::{decode, sections};
+use crate::transport::layout::Encoded;
+use crate::transport::section::sections;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Status {
@@ -108,7 +109,9 @@ impl LiveShard {
     pub fn describe_frame(frame: &[u8]) -> impl Iterator<Item = String> {
         sections(frame.get(HEADER_BYTES..).unwrap_or_default()).flat_map(|section| {
             let (from, to) = (section.address.from, section.address.to);
-            decode(section.messages).flatten().map(move |it| format!("+{from} to +{to}: {it:?}"))
+            let mut rest = section.messages;
+            let messages = std::iter::from_fn(move || Encoded::split_from(&mut rest)?.message());
+            messages.map(move |it| format!("+{from} to +{to}: {it:?}"))
         })
     }
 

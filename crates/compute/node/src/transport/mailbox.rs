@@ -4,17 +4,19 @@
 //! what they have in flight, and a shard that stops for long takes its node with it.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::vec::Drain;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidepool_base::{Epoch, Incarnation};
 
+use crate::transport::layout::{Encoded, encode};
 use crate::transport::message::Message;
-use crate::transport::section::{Kind, Section, decode, encode};
+use crate::transport::section::{Kind, Section};
 
 /// More mail than this takes more than a moment.
 const MAX_BRIEF_LETTERS: usize = 64;
-const MAX_BRIEF_BYTES: usize = 2048;
+const MAX_BRIEF_BYTES: usize = 4096;
 const KEPT_LETTERS: usize = 1024;
 const KEPT_BYTES: usize = 1 << 20;
 
@@ -36,17 +38,16 @@ impl Posted {
 /// Messages in order.
 #[derive(Default)]
 pub struct Mail {
-    letters: Vec<(Incarnation, Epoch, Letter)>,
+    /// Runs of messages from one sender: so many bytes of `bytes`, or with none, the next of `whole`.
+    letters: Vec<(Incarnation, Epoch, usize)>,
     /// Those that are encoded, end to end.
     bytes: Vec<u8>,
+    whole: Vec<Message>,
     kind: Kind,
 }
 
-enum Letter {
-    Whole(Message),
-    /// So many bytes.
-    Encoded(usize),
-}
+/// A message with its sender and epoch. If it is not encoded, it is the next of those that are whole.
+pub type Letter<'a> = (Incarnation, Epoch, Option<Encoded<'a>>);
 
 impl Mail {
     pub fn is_empty(&self) -> bool {
@@ -55,42 +56,42 @@ impl Mail {
 
     #[inline]
     pub fn push(&mut self, from: Incarnation, epoch: Epoch, kind: Kind, message: Message) {
-        let letter = if message.has_page() {
-            let start = self.bytes.len();
-            encode(&message, &mut self.bytes);
-            Letter::Encoded(self.bytes.len() - start)
-        } else {
-            Letter::Whole(message)
-        };
-        self.letters.push((from, epoch, letter));
+        let start = self.bytes.len();
+        match message.has_page() {
+            true => encode(&message, &mut self.bytes),
+            false => self.whole.push(message),
+        }
+        self.letters.push((from, epoch, self.bytes.len() - start));
         self.kind = self.kind.max(kind);
     }
 
     pub fn push_encoded(&mut self, from: Incarnation, epoch: Epoch, kind: Kind, messages: &[u8]) {
+        assert!(!messages.is_empty(), "shard {from} sent an empty section");
         self.bytes.extend_from_slice(messages);
-        self.letters.push((from, epoch, Letter::Encoded(messages.len())));
+        self.letters.push((from, epoch, messages.len()));
         self.kind = self.kind.max(kind);
     }
 
-    /// Gives `handle` each message with its sender and epoch, and is empty afterwards.
-    pub fn drain(&mut self, mut handle: impl FnMut(Incarnation, Epoch, Message)) {
-        let mut bytes = &self.bytes[..];
-        for (from, epoch, letter) in self.letters.drain(..) {
-            match letter {
-                Letter::Whole(message) => handle(from, epoch, message),
-                Letter::Encoded(length) => {
-                    for message in decode(bytes.split_off(..length).expect("they were added")) {
-                        // Only a holder of the cluster's secret, of this release, can send a frame.
-                        let fail = |why| panic!("shard {from} sent a malformed message: {why}");
-                        handle(from, epoch, message.unwrap_or_else(fail));
-                    }
-                }
+    /// The messages in order, and those of them that are whole. [`Mail::clear`] must follow.
+    #[inline]
+    pub fn open(&mut self) -> (impl Iterator<Item = Letter<'_>>, Drain<'_, Message>) {
+        let (mut letters, mut bytes) = (self.letters.iter(), &self.bytes[..]);
+        let (mut from, mut epoch, mut run) = <(_, _, &[u8])>::default();
+        let next = move || {
+            if run.is_empty() {
+                let length;
+                (from, epoch, length) = *letters.next()?;
+                run = bytes.split_off(..length).expect("they were added");
             }
-        }
-        self.clear();
+            let take = |run| Encoded::split_from(run).unwrap_or_else(|| malformed(from));
+            Some((from, epoch, Some(&mut run).filter(|it| !it.is_empty()).map(take)))
+        };
+        (std::iter::from_fn(next), self.whole.drain(..))
     }
 
-    fn clear(&mut self) {
+    pub fn clear(&mut self) {
+        self.whole.clear();
+        self.whole.shrink_to(KEPT_LETTERS);
         self.letters.clear();
         self.letters.shrink_to(KEPT_LETTERS);
         self.bytes.clear();
@@ -103,6 +104,12 @@ impl Mail {
             self.letters.len() <= MAX_BRIEF_LETTERS && self.bytes.len() <= MAX_BRIEF_BYTES;
         if is_brief { self.kind } else { Kind::Demanding }
     }
+}
+
+/// Only a holder of the cluster's secret, of this release, can send a frame.
+#[cold]
+pub fn malformed(sender: Incarnation) -> ! {
+    panic!("shard {sender} sent a malformed message")
 }
 
 /// On cache lines of its own, since every thread of the node writes to it.
@@ -141,6 +148,7 @@ impl Mailbox {
     pub fn post_mail(&self, node: Incarnation, mail: &mut Mail, posted: &mut Posted) {
         self.post(node, mail.kind, posted, |contents| {
             contents.mail.letters.append(&mut mail.letters);
+            contents.mail.whole.append(&mut mail.whole);
             contents.mail.bytes.append(&mut mail.bytes);
             contents.mail.kind = contents.mail.kind.max(mail.kind);
         });

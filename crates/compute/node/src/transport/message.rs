@@ -6,7 +6,7 @@ use tidepool_base::control::View;
 use tidepool_base::{Timestamp, TransactionId, TreeId};
 use tidepool_btree::Horizon;
 use tidepool_cache::{
-    Action, Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait, WaiverVotes,
+    Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait, WaiverVotes,
 };
 use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
@@ -148,13 +148,10 @@ impl Message {
         )
     }
 
-    /// Whether it takes only a moment, and ends no request of the receiver's own clients.
+    /// Whether it takes only a moment, and ends no request of the receiver's own clients. Not for the cache's messages.
     pub fn is_routine(&self) -> bool {
-        match self {
-            Message::Cache(CacheMessage::Operation(operation)) => {
-                !matches!(operation.action, Action::Scan { is_bulk: true, .. })
-            }
-            Message::Cache(message) => message.urgency() == Urgency::Whenever,
+        matches!(
+            self,
             Message::WantStamps { .. }
             | Message::Sequence(_)
             | Message::RankedCommit(RankedCommit { errand: Errand::Stamp(_), .. })
@@ -162,18 +159,15 @@ impl Message {
             | Message::DrawKey(_)
             | Message::LockDrawnKey(..)
             | Message::AwaitStamp { .. }
-            | Message::Prompt => true,
-            _ => false,
-        }
+            | Message::Prompt
+        )
     }
 
-    /// Whether it takes only a moment, though it may end a request of the receiver's clients.
+    /// Whether it takes only a moment, though it may end a request of the receiver's clients. Not for those either.
     pub fn is_brief(&self) -> bool {
         matches!(
             self,
-            Message::Cache(
-                CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_)
-            ) | Message::Stamps { .. }
+            Message::Stamps { .. }
                 | Message::RankedStamp { .. }
                 | Message::Dispensed { .. }
                 | Message::KeyDrawn { .. }

@@ -10,6 +10,7 @@
 
 pub(crate) mod channel;
 mod guarantee;
+pub(crate) mod layout;
 pub(crate) mod mailbox;
 pub(crate) mod merge;
 pub(crate) mod message;

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use tidepool_base::control::View;
 use tidepool_base::{Epoch, Incarnation, Moment, planted};
-use tidepool_cache::Urgency;
+use tidepool_cache::{Message as CacheMessage, Urgency};
 
+use crate::transport::layout::{encode, encode_for_cache};
 use crate::transport::mailbox::{Mail, Mailbox, Posted};
 use crate::transport::merge::Part;
 use crate::transport::message::Message;
-use crate::transport::section::{Address, EVERY_SHARD, Kind, Sections, encode};
+use crate::transport::section::{Address, EVERY_SHARD, Kind, Sections};
 use crate::transport::switch::Switch;
 
 /// Long enough for a client's COMMIT to come, or the answers to its claims.
@@ -24,7 +25,8 @@ pub struct Outgoing {
     epoch: Epoch,
     /// For each other member, in order.
     parcels: Vec<Parcel>,
-    has_parcels: bool,
+    /// The places of those that have anything.
+    filled: Vec<usize>,
     /// By index. Its own stays empty.
     siblings: Vec<Mail>,
     parts: Vec<(Epoch, Part)>,
@@ -67,7 +69,7 @@ impl Outgoing {
             node,
             epoch: Epoch::default(),
             parcels: Vec::new(),
-            has_parcels: false,
+            filled: Vec::new(),
             parts: Vec::new(),
             has_urgent: false,
             is_busy: false,
@@ -101,6 +103,7 @@ impl Outgoing {
 
     pub fn enter(&mut self, view: &View, now: Moment) {
         self.flush(now);
+        self.filled.clear();
         self.switch.enter(self.node, view, now, &mut self.posted);
         self.epoch = view.epoch;
         let others = view.members.iter().filter(|member| member.incarnation != self.node);
@@ -116,31 +119,70 @@ impl Outgoing {
     }
 
     /// For any shard but this one. A message to a former member is dropped.
-    #[inline]
     pub fn send(&mut self, to: Incarnation, message: Message) {
-        let (from, epoch, kind) = (self.address(0).from, self.epoch, Kind::of(&message));
-        let urgency = match message.urgency() {
-            Urgency::Soon if !self.is_busy => Urgency::Now,
-            urgency => urgency,
-        };
-        let is_vital = self.unconfirmed.is_some() && message.is_vital();
-        if let Some(mail) = self.siblings.get_mut(to.0.wrapping_sub(self.node.0) as usize) {
-            let kind = if urgency == Urgency::Now { kind } else { Kind::Quiet };
-            mail.push(self.me, epoch, kind, message);
-        } else {
-            let after = self.parcels.partition_point(|parcel| parcel.node <= to);
-            let has_shard = |it: &&mut Parcel| to.0 - it.node.0 < it.shards.into();
-            let Some(parcel) = self.parcels[..after].last_mut().filter(has_shard) else { return };
-            let address = Address { from, to: (to.0 - parcel.node.0) as u16, epoch };
-            parcel.sections.push(address, kind, |bytes| encode(&message, bytes));
-            parcel.raise(urgency);
-            parcel.is_hurried |= message.lets_next_writer_go_on();
-            self.has_parcels = true;
-        }
-        self.has_urgent |= urgency == Urgency::Now;
-        if is_vital {
+        let (kind, urgency) = (Kind::of(&message), self.note_urgency(message.urgency()));
+        if message.is_vital() {
             self.note_vital(to);
         }
+        match self.siblings.get_mut(to.0.wrapping_sub(self.node.0) as usize) {
+            Some(mail) => {
+                let kind = if urgency == Urgency::Now { kind } else { Kind::Quiet };
+                mail.push(self.me, self.epoch, kind, message);
+            }
+            None => {
+                let Some((parcel, address)) = self.parcel_for(to, urgency) else { return };
+                parcel.sections.push(address, kind, |bytes| encode(&message, bytes));
+                parcel.is_hurried |= message.lets_next_writer_go_on();
+            }
+        }
+    }
+
+    /// [`Self::send`], for each. They are large, so those for other nodes are encoded where they lie.
+    pub fn send_for_cache(&mut self, messages: &mut Vec<(Incarnation, CacheMessage)>) {
+        let siblings = self.node.0..self.node.0 + self.siblings.len() as u32;
+        let mut has_any_for_siblings = false;
+        for &(to, ref message) in messages.iter() {
+            if siblings.contains(&to.0) {
+                has_any_for_siblings = true;
+                continue;
+            }
+            let urgency = self.note_urgency(message.urgency());
+            self.note_vital(to);
+            if let Some((parcel, address)) = self.parcel_for(to, urgency) {
+                let write = |bytes: &mut _| encode_for_cache(message, bytes);
+                parcel.sections.push(address, Kind::for_cache(message), write);
+            }
+        }
+        if has_any_for_siblings {
+            for (to, message) in messages.drain(..) {
+                if siblings.contains(&to.0) {
+                    self.send(to, Message::Cache(message));
+                }
+            }
+        }
+        messages.clear();
+    }
+
+    /// Returns how urgent a message is on this shard.
+    #[inline]
+    fn note_urgency(&mut self, urgency: Urgency) -> Urgency {
+        let is_now = urgency == Urgency::Now || urgency == Urgency::Soon && !self.is_busy;
+        self.has_urgent |= is_now;
+        if is_now { Urgency::Now } else { urgency }
+    }
+
+    /// For a message that is about to be added, unless its shard is no member.
+    #[inline]
+    fn parcel_for(&mut self, to: Incarnation, urgency: Urgency) -> Option<(&mut Parcel, Address)> {
+        let place = self.parcels.partition_point(|parcel| parcel.node <= to).checked_sub(1)?;
+        let index = to.0 - self.parcels[place].node.0;
+        let address = self.address(index as u16);
+        let parcel = Some(&mut self.parcels[place]).filter(|it| index < it.shards.into())?;
+        if parcel.sections.bytes().is_empty() {
+            self.filled.push(place);
+        }
+        parcel.raise(urgency);
+        Some((parcel, address))
     }
 
     /// To every shard but this one, and those of the nodes in `except`. It crosses each link once.
@@ -148,14 +190,16 @@ impl Outgoing {
         let (address, kind, mut encoded) =
             (self.address(EVERY_SHARD), Kind::of(message), Vec::new());
         encode(message, &mut encoded);
-        for parcel in self.parcels.iter_mut().filter(|it| !except.contains(&it.node)) {
+        let parcels = self.parcels.iter_mut().enumerate();
+        for (place, parcel) in parcels.filter(|(_, it)| !except.contains(&it.node)) {
+            self.filled.extend(parcel.sections.bytes().is_empty().then_some(place));
             parcel.sections.push(address, kind, |bytes| bytes.extend_from_slice(&encoded));
             parcel.raise(Urgency::Now);
         }
         for (_, mail) in (0..).zip(&mut self.siblings).filter(|(index, _)| *index != address.from) {
             mail.push_encoded(self.me, self.epoch, kind, &encoded);
         }
-        (self.has_parcels, self.has_urgent) = (!self.parcels.is_empty(), true);
+        self.has_urgent = true;
         if message.is_vital() {
             self.unconfirmed = None;
         }
@@ -191,13 +235,13 @@ impl Outgoing {
                 self.switch.mailbox(index).post_mail(self.node, mail, &mut self.posted);
             }
         }
-        if std::mem::take(&mut self.has_parcels) {
-            let filled = self.parcels.iter().filter(|it| !it.sections.bytes().is_empty());
-            let parcels = filled.map(|it| {
+        if !self.filled.is_empty() {
+            let parcels = self.filled.iter().map(|&place| &self.parcels[place]).map(|it| {
                 (it.node, it.sections.bytes(), it.urgency, it.is_hurried || self.is_hurried(now))
             });
             self.switch.send(self.node, parcels, now);
-            for parcel in &mut self.parcels {
+            for place in self.filled.drain(..) {
+                let parcel = &mut self.parcels[place];
                 parcel.sections.clear();
                 parcel.is_hurried = false;
                 parcel.urgency = Urgency::Whenever;
@@ -228,6 +272,7 @@ impl Outgoing {
         self.pinged.remove(&from);
     }
 
+    #[inline]
     fn note_vital(&mut self, to: Incarnation) {
         if let Some(unconfirmed) = self.unconfirmed.as_mut().filter(|_| to != self.me) {
             unconfirmed.insert(to);

@@ -4,12 +4,13 @@
 //! section = from:u16 to:u16 epoch:u32 kind:u8 length:u32 message*
 //! ```
 //!
-//! The shards are counted from the first of their nodes.
+//! `layout.rs` has the messages. The shards are counted from the first of their nodes.
 
 use bytes::{Buf, BufMut};
 use tidepool_base::Epoch;
-use tidepool_cache::Urgency;
+use tidepool_cache::{Action, Message as CacheMessage, Urgency};
 
+use crate::transport::layout::encode;
 use crate::transport::message::Message;
 
 /// In place of the addressee.
@@ -37,9 +38,22 @@ impl Kind {
     pub fn of(message: &Message) -> Kind {
         match message {
             Message::View(_) => Kind::View,
-            _ if message.urgency() == Urgency::Whenever => Kind::Quiet,
+            Message::Cache(message) => Kind::for_cache(message),
             _ if message.is_routine() => Kind::Routine,
             _ if message.is_brief() => Kind::Brief,
+            _ => Kind::Demanding,
+        }
+    }
+
+    #[inline]
+    pub fn for_cache(message: &CacheMessage) -> Kind {
+        match message {
+            _ if message.urgency() == Urgency::Whenever => Kind::Quiet,
+            CacheMessage::Operation(operation) => match operation.action {
+                Action::Scan { is_bulk: true, .. } => Kind::Demanding,
+                _ => Kind::Routine,
+            },
+            CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_) => Kind::Brief,
             _ => Kind::Demanding,
         }
     }
@@ -109,11 +123,6 @@ impl Sections {
     }
 }
 
-#[inline]
-pub fn encode(message: &Message, bytes: &mut Vec<u8>) {
-    crate::encoding::encode(message, bytes);
-}
-
 /// Ends at the first section that is not whole.
 pub fn sections(mut bytes: &[u8]) -> impl Iterator<Item = Section<'_>> {
     std::iter::from_fn(move || {
@@ -125,16 +134,5 @@ pub fn sections(mut bytes: &[u8]) -> impl Iterator<Item = Section<'_>> {
         let messages;
         (messages, bytes) = rest.split_at_checked(header.get_u32_le() as usize)?;
         Some(Section { address, kind, messages })
-    })
-}
-
-/// Ends after the first error.
-pub fn decode(mut messages: &[u8]) -> impl Iterator<Item = postcard::Result<Message>> {
-    std::iter::from_fn(move || {
-        let unread = Some(std::mem::take(&mut messages)).filter(|it| !it.is_empty())?;
-        Some(postcard::take_from_bytes(unread).map(|(message, rest)| {
-            messages = rest;
-            message
-        }))
     })
 }

@@ -455,17 +455,16 @@ mod tests {
     }
 
     fn mail_of(shard: &Outgoing) -> Vec<String> {
-        let (mut mail, mut lines) = (Mail::default(), Vec::new());
+        let mut mail = Mail::default();
         shard.mailbox().take(shard.node, &mut mail);
-        mail.drain(|_, _, message| {
-            lines.push(match message {
-                Message::Stamps { last } => last.0.to_string(),
-                Message::View(_) => "view".to_owned(),
-                Message::Reached { .. } => "reached".to_owned(),
-                other => format!("{other:?}"),
-            })
-        });
-        lines
+        let (letters, mut whole) = mail.open();
+        let messages = letters.map(|it| it.2.map_or_else(|| whole.next(), |it| it.message()));
+        Vec::from_iter(messages.map(|message| match message.unwrap() {
+            Message::Stamps { last } => last.0.to_string(),
+            Message::View(_) => "view".to_owned(),
+            Message::Reached { .. } => "reached".to_owned(),
+            other => format!("{other:?}"),
+        }))
     }
 
     #[test]
