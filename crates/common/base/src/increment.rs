@@ -135,6 +135,18 @@ impl Edit {
     /// The row after `edits`, or `None` if a field is missing, is no number or overflows.
     pub fn apply_all(edits: &[Edit], row: &[u8]) -> Option<Row> {
         let mut result = Row::with_capacity(row.len() + 2);
+        if let [edit] = edits {
+            let mut start = 0;
+            for _ in 0..edit.column() {
+                start += Fields::of(&row[start..]).first_bytes();
+            }
+            let (before, rest) = row.split_at(start);
+            let (old, after) = rest.split_at(Fields::of(rest).first_bytes());
+            result.push_encoded(before);
+            result.push(edit.apply(Fields::of(old).next()?)?);
+            result.push_encoded(after);
+            return Some(result);
+        }
         let (mut fields, mut applied) = (Fields::of(row), 0);
         for (column, encoded) in std::iter::from_fn(|| fields.next_encoded()).enumerate() {
             let mut own =
@@ -175,9 +187,11 @@ impl Edit {
             Edit::Add { amount, .. } => *amount,
             Edit::Set { value, .. } => return value.fields().next(),
         };
+        if let (Field::Integer(number), 0) = (field, amount.scale) {
+            return (i128::from(number) + amount.digits).try_into().ok().map(Field::Integer);
+        }
         let Amount { digits, scale } = Amount::of(field)?.checked_add(amount)?;
         match field {
-            Field::Integer(_) if scale == 0 => digits.try_into().ok().map(Field::Integer),
             Field::Integer(_) => None,
             _ => Some(Field::Decimal { digits, scale }),
         }

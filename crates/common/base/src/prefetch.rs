@@ -12,9 +12,9 @@ const MOST_BYTES: usize = 4096;
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     let (skew, bytes) = (start.addr() % LINE_BYTES, size_of_val(value).min(MOST_BYTES));
-    if bytes > 0 {
-        for offset in (0..skew + bytes).step_by(LINE_BYTES) {
-            branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset).wrapping_sub(skew));
-        }
+    let (mut line, end) = (start.wrapping_sub(skew), start.wrapping_add(bytes));
+    while bytes > 0 && line < end {
+        branches::prefetch_read_data::<u8, 0>(line);
+        line = line.wrapping_add(LINE_BYTES);
     }
 }

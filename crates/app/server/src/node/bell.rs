@@ -32,11 +32,9 @@ impl Bell {
     }
 
     #[inline]
-    pub fn take_news(&self) -> Vec<News> {
-        match self.has_news.load(SeqCst) && self.has_news.swap(false, SeqCst) {
-            true => std::mem::take(&mut self.news.lock()),
-            false => Vec::new(),
-        }
+    pub fn take_news(&self) -> Option<Vec<News>> {
+        let has_news = self.has_news.load(SeqCst) && self.has_news.swap(false, SeqCst);
+        has_news.then(|| std::mem::take(&mut *self.news.lock()))
     }
 
     pub fn is_round_due(&self) -> bool {

@@ -21,7 +21,7 @@ impl Engine for LocalEngine {
     }
 
     fn vouch(&self, transaction: Option<TransactionId>) -> Result<(), EngineError> {
-        self.hub.input(|core, now| core.shard.vouch(now, transaction))
+        self.hub.look(|shard, now| shard.vouch(now, transaction))
     }
 
     fn now(&self) -> Moment {
@@ -33,10 +33,13 @@ impl Engine for LocalEngine {
         arrivals: Arrivals,
         context: &mut Context<'_>,
     ) -> Poll<Result<(), EngineError>> {
-        if self.hub.core.lock().shard.is_confirmed(arrivals) {
+        let core = self.hub.core.lock();
+        if core.shard.is_confirmed(arrivals) {
             return Poll::Ready(Ok(()));
         }
-        self.hub.input(|core, now| core.shard.poll_confirmation(now, arrivals, context.waker()))
+        self.hub.input_to(core, |core, now| {
+            core.shard.poll_confirmation(now, arrivals, context.waker())
+        })
     }
 
     fn submit(&self, transaction: TransactionId, request: Request) {
@@ -44,9 +47,14 @@ impl Engine for LocalEngine {
     }
 
     fn poll_reply(&self, transaction: TransactionId, context: &mut Context<'_>) -> Poll<Answer> {
-        self.hub.input(|core, now| {
+        let mut core = self.hub.core.lock();
+        if core.await_reply(transaction, context.waker()) {
+            return Poll::Pending;
+        }
+        self.hub.input_to(core, |core, now| {
+            // It may have to wait for the lease, and is then announced again.
             let Some(answer) = core.take_reply(now, transaction) else {
-                core.wake_on_reply(transaction, context.waker());
+                core.await_reply(transaction, context.waker());
                 return Poll::Pending;
             };
             self.admission.note_reply(transaction, answer.is_ok());

@@ -27,7 +27,6 @@ use super::vitals::Vitals;
 use crate::Relaying;
 
 pub(super) type Answer = Result<Reply, EngineError>;
-type Wakers = SmallVec<[Waker; 8]>;
 
 /// How many sleeping siblings a thread serves in a row, before it wakes the rest.
 const MAX_BORROWED_ROUNDS: usize = 6;
@@ -71,6 +70,8 @@ struct Waiter {
     cause: Cause,
     since: Moment,
     waker: Option<Waker>,
+    /// The shard has said that it has the reply.
+    is_ready: bool,
 }
 
 impl Core {
@@ -94,7 +95,8 @@ impl Core {
     }
 
     pub fn submit(&mut self, now: Moment, transaction: TransactionId, request: Request) {
-        let waiter = Waiter { cause: Cause::of(&request), since: now, waker: None };
+        let waiter =
+            Waiter { cause: Cause::of(&request), since: now, waker: None, is_ready: false };
         self.waiters.insert(transaction, waiter);
         self.shard.submit(now, transaction, request);
     }
@@ -106,9 +108,14 @@ impl Core {
         Some(reply)
     }
 
-    pub fn wake_on_reply(&mut self, transaction: TransactionId, waker: &Waker) {
+    /// Has `waker` woken when the shard says that it has the reply. Returns false if it has said so since the last call.
+    pub fn await_reply(&mut self, transaction: TransactionId, waker: &Waker) -> bool {
         let waiter = self.waiters.get_mut(&transaction).expect("a request was submitted");
-        waiter.waker = Some(waker.clone());
+        let must_wait = !std::mem::take(&mut waiter.is_ready);
+        if must_wait {
+            waiter.waker = Some(waker.clone());
+        }
+        must_wait
     }
 
     pub fn end(&mut self, now: Moment, transaction: TransactionId) {
@@ -116,25 +123,47 @@ impl Core {
         self.shard.end(now, transaction);
     }
 
+    #[inline(never)]
+    fn handle_news(&mut self, now: Moment, news: Vec<News>) {
+        for news in news {
+            match news {
+                News::Notice(notice) => self.shard.handle_notice(now, notice),
+                News::Reply(route, frame) => self.shard.handle_storage_frame(now, route, &frame),
+            }
+        }
+    }
+
     fn is_idle(&self) -> bool {
         self.shard.live().is_some_and(|shard| shard.is_idle())
     }
 
-    fn take_wakers(&mut self) -> Wakers {
-        let mut wakers = Wakers::new();
+    fn next_waker(&mut self) -> Option<Waker> {
         while let Some(transaction) = self.shard.poll_ready() {
             let waker = match transaction {
                 tidepool_txn::POST_BELL => self.post_waker.take(),
-                _ => self.waiters.get_mut(&transaction).and_then(|it| it.waker.take()),
+                _ => self.waiters.get_mut(&transaction).and_then(|waiter| {
+                    waiter.is_ready = true;
+                    waiter.waker.take()
+                }),
             };
-            if let Some(waker) = waker {
-                wakers.push(waker);
+            if waker.is_some() {
+                return waker;
             }
         }
-        while let Some(waker) = self.shard.poll_confirmed() {
-            wakers.push(waker);
-        }
-        wakers
+        self.shard.poll_confirmed()
+    }
+}
+
+#[inline(never)]
+fn wake_all(first: Waker, mut core: MutexGuard<Core>) {
+    let mut others = SmallVec::<[Waker; 16]>::new();
+    while let Some(waker) = core.next_waker() {
+        others.push(waker);
+    }
+    drop(core);
+    first.wake();
+    if !others.is_empty() {
+        others.drain(..).for_each(Waker::wake);
     }
 }
 
@@ -192,36 +221,59 @@ impl Hub {
         self.input_to(self.core.lock(), input)
     }
 
-    fn input_to<T>(
+    #[inline]
+    pub fn input_to<T>(
         &self,
         mut core: MutexGuard<Core>,
         input: impl FnOnce(&mut Core, Moment) -> T,
     ) -> T {
+        let (now, _) = self.catch_up(&mut core);
+        let result = input(&mut core, now);
+        self.announce(core, now);
+        result
+    }
+
+    /// [`Self::input`], for a question that changes nothing.
+    #[inline]
+    pub fn look<T>(&self, look: impl FnOnce(&Shard, Moment) -> T) -> T {
+        let mut core = self.core.lock();
+        let (now, had_news) = self.catch_up(&mut core);
+        let result = look(&core.shard, now);
+        if had_news {
+            self.announce(core, now);
+        }
+        result
+    }
+
+    /// Returns the time, and whether there was any news for the shard.
+    #[inline(never)]
+    fn catch_up(&self, core: &mut Core) -> (Moment, bool) {
         let now = now();
-        if core.lost_time.has_grown(lead_of_day(now), || lead_of_day(tidepool_net::now())) {
+        let has_lost_time =
+            core.lost_time.has_grown(lead_of_day(now), || lead_of_day(tidepool_net::now()));
+        if has_lost_time {
             core.shard.handle_lost_time(tidepool_net::now());
         }
-        for news in self.bell().take_news() {
-            match news {
-                News::Notice(notice) => core.shard.handle_notice(now, notice),
-                News::Reply(route, frame) => core.shard.handle_storage_frame(now, route, &frame),
-            }
-        }
-        let result = input(&mut core, now);
-        let wakers = core.take_wakers();
+        let Some(news) = self.bell().take_news() else { return (now, has_lost_time) };
+        core.handle_news(now, news);
+        (now, true)
+    }
+
+    /// Wakes whoever the shard has something for, once its lock is free.
+    #[inline(never)]
+    fn announce(&self, mut core: MutexGuard<Core>, now: Moment) {
         let wants_round = !self.bell().is_round_due() && core.shard.wants_flush();
         if self.vitals.is_dozing() && !core.is_idle() {
             self.vitals.set_dozing(false, now);
             self.needed.notify_one();
         }
-        drop(core);
-        if !wakers.is_empty() {
-            wakers.into_iter().for_each(Waker::wake);
+        match core.next_waker() {
+            Some(first) => wake_all(first, core),
+            None => drop(core),
         }
         if wants_round {
             self.bell().request_round();
         }
-        result
     }
 
     /// Makes a round that wakes the siblings it has mail for, for a thread that can't borrow them.

@@ -69,6 +69,10 @@ impl Waiters {
     /// One whose wait is over. It may have news after any call on the shard.
     #[inline]
     pub fn poll_woken(&mut self, live: Option<&LiveShard>) -> Option<Waker> {
+        if self.queue.is_empty() { None } else { self.judge_first(live) }
+    }
+
+    fn judge_first(&mut self, live: Option<&LiveShard>) -> Option<Waker> {
         let (arrivals, _) = self.queue.front()?;
         let announce = |arrival| {
             live.inspect(|it| it.switch().confirmations.await_in(it.index(), arrival));

@@ -41,7 +41,9 @@ impl LiveShard {
             for &(from, epoch, encoded) in &batch {
                 match encoded {
                     Some(encoded) => self.handle_encoded(from, epoch, encoded),
-                    None => self.handle_message(from, epoch, whole.next().expect("it has a letter")),
+                    None => {
+                        self.handle_message(from, epoch, whole.next().expect("it has a letter"))
+                    }
                 }
                 self.settle();
             }

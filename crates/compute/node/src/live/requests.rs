@@ -36,6 +36,12 @@ impl LiveShard {
         Some(reply)
     }
 
+    /// The transactions that have submitted a request and not taken its reply, in order.
+    pub(crate) fn asking(&self) -> Vec<TransactionId> {
+        let numbers = self.transactions.asking().into_iter();
+        numbers.map(|number| TransactionId { node: self.services.me, number }).collect()
+    }
+
     pub fn vouch(&self, now: Moment, id: Option<TransactionId>) -> Result<(), EngineError> {
         self.transactions.vouch(&self.services, now, id.map(|id| id.number))
     }

@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
 use tidepool_base::control::{ControlEvent, View};
 use tidepool_base::storage::{Reach, StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Moment, StoreId, TransactionId, planted};
@@ -90,8 +89,6 @@ struct Life {
     began: Moment,
     live: LiveShard,
     storage: QuorumClient,
-    /// The transactions that have submitted a request and not taken its reply.
-    asking: FxHashSet<TransactionId>,
     /// As of the last [`Notice::LogsInUse`].
     logs: Option<BTreeSet<Incarnation>>,
 }
@@ -362,24 +359,17 @@ impl Shard {
         let storage =
             QuorumClient::new(self.config.storage, live.incarnation(), self.heard.clone(), now);
         self.sounding = None;
-        self.life = Some(Life {
-            member,
-            began: now,
-            live,
-            storage,
-            asking: FxHashSet::default(),
-            logs: None,
-        });
+        self.life = Some(Life { member, began: now, live, storage, logs: None });
     }
 
     fn end_life(&mut self, now: Moment) {
-        let Some(Life { mut live, asking, storage, .. }) = self.life.take() else { return };
+        let Some(Life { mut live, storage, .. }) = self.life.take() else { return };
         self.heard = storage.heard();
         self.sounding = (storage.reach(now) == Reach::Lost).then(|| storage.into_sounding());
         self.report_reach(now);
         live.abandon();
         self.unconfirmed.end_life(&live, now);
-        for transaction in BTreeSet::from_iter(asking) {
+        for transaction in live.asking() {
             let reply = live.take_reply(now, transaction).expect("abandoning answers all requests");
             self.give_last_reply(transaction, reply);
         }

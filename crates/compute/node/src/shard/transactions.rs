@@ -45,6 +45,7 @@ impl Shard {
     }
 
     /// For an answer that need wait for its confirmation no longer. It may have news after any call.
+    #[inline]
     pub fn poll_confirmed(&mut self) -> Option<Waker> {
         self.unconfirmed.poll_woken(self.life.as_ref().map(|life| &life.live))
     }
@@ -54,15 +55,13 @@ impl Shard {
             premise.version = premise.version.wrapping_sub(self.earlier_schema_versions);
         }
         match self.life_of(transaction) {
-            Some(life) => {
-                life.asking.insert(transaction);
-                life.live.submit(now, transaction, request);
-            }
+            Some(life) => life.live.submit(now, transaction, request),
             None => self.give_last_reply(transaction, Err(EVICTED)),
         }
     }
 
     /// A transaction that has a reply to take.
+    #[inline]
     pub fn poll_ready(&mut self) -> Option<TransactionId> {
         self.ready
             .pop_front()
@@ -80,7 +79,6 @@ impl Shard {
             return self.last_replies.remove(&transaction);
         };
         let reply = life.live.take_reply(now, transaction)?;
-        life.asking.remove(&transaction);
         Some(match reply {
             Ok(Reply::Entered(version)) => Ok(Reply::Entered(earlier + version)),
             other => other,
@@ -95,10 +93,7 @@ impl Shard {
 
     pub fn end(&mut self, now: Moment, transaction: TransactionId) {
         match self.life_of(transaction) {
-            Some(life) => {
-                life.asking.remove(&transaction);
-                life.live.end(now, transaction);
-            }
+            Some(life) => life.live.end(now, transaction),
             None => drop(self.last_replies.remove(&transaction)),
         }
     }

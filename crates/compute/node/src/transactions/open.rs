@@ -101,6 +101,10 @@ impl Transactions {
         numbers
     }
 
+    pub fn asking(&self) -> Vec<u64> {
+        self.numbers_where(|it| !it.is_ended && (it.asked_at.is_some() || it.reply.is_some()))
+    }
+
     pub fn with_each(
         &mut self,
         test: impl Fn(&Transaction) -> bool,

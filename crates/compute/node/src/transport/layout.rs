@@ -301,7 +301,13 @@ fn put_edits(edits: &Edits, bytes: &mut Vec<u8>) {
     for edit in edits {
         match edit {
             Edit::Add { column, amount } => {
-                put!(bytes, [ADD], column.to_le_bytes(), amount.digits().to_le_bytes(), [amount.scale()])
+                put!(
+                    bytes,
+                    [ADD],
+                    column.to_le_bytes(),
+                    amount.digits().to_le_bytes(),
+                    [amount.scale()]
+                )
             }
             other => put_other(other, bytes),
         }
@@ -590,7 +596,12 @@ mod tests {
             assert_it_survives(lock(Want::new(LockMode::NoKeyUpdate, Premise::escrow(increment))))
         });
         tidepool_fuzz::decoder(|(change, key, timestamp)| {
-            assert_it_survives(operation(Action::Install { key, timestamp, change, may_linger: true }))
+            assert_it_survives(operation(Action::Install {
+                key,
+                timestamp,
+                change,
+                may_linger: true,
+            }))
         });
     }
 }

@@ -153,13 +153,13 @@ impl Message {
         matches!(
             self,
             Message::WantStamps { .. }
-            | Message::Sequence(_)
-            | Message::RankedCommit(RankedCommit { errand: Errand::Stamp(_), .. })
-            | Message::StepAside { .. }
-            | Message::DrawKey(_)
-            | Message::LockDrawnKey(..)
-            | Message::AwaitStamp { .. }
-            | Message::Prompt
+                | Message::Sequence(_)
+                | Message::RankedCommit(RankedCommit { errand: Errand::Stamp(_), .. })
+                | Message::StepAside { .. }
+                | Message::DrawKey(_)
+                | Message::LockDrawnKey(..)
+                | Message::AwaitStamp { .. }
+                | Message::Prompt
         )
     }
 

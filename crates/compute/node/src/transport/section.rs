@@ -53,7 +53,9 @@ impl Kind {
                 Action::Scan { is_bulk: true, .. } => Kind::Demanding,
                 _ => Kind::Routine,
             },
-            CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_) => Kind::Brief,
+            CacheMessage::Answer(_) | CacheMessage::Probe(_) | CacheMessage::Verdict(_) => {
+                Kind::Brief
+            }
             _ => Kind::Demanding,
         }
     }

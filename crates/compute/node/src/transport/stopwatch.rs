@@ -32,6 +32,8 @@ pub struct Stopwatch {
     samples: [Option<Sample>; SAMPLES],
     /// Either way, since the last sample.
     bulk_bytes: usize,
+    /// What the samples come to. Each tick asks for it.
+    round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,10 +81,15 @@ impl Stopwatch {
             let bulk_bytes = std::mem::take(&mut self.bulk_bytes);
             self.samples.rotate_right(1);
             self.samples[0] = Some(Sample { taken: now, round_trip, bulk_bytes });
+            self.round_trip = self.mean();
         }
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    fn mean(&self) -> Option<Duration> {
         let newest = self.samples[0]?.taken;
         let recent = || self.samples.iter().flatten().filter(|it| newest - it.taken < MEMORY);
         let total: Duration = recent().map(|it| it.round_trip).sum();

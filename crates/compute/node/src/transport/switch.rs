@@ -59,6 +59,8 @@ struct Membership {
     newest_member: Incarnation,
     /// In order of incarnation.
     peers: Vec<Peer>,
+    /// Their incarnations, which a search finds in a line or two of memory.
+    numbers: Vec<Incarnation>,
 }
 
 #[repr(align(128))]
@@ -83,12 +85,13 @@ impl Membership {
     }
 
     fn peer(&self, node: Incarnation) -> Option<&Peer> {
-        Some(&self.peers[self.peers.binary_search_by_key(&node, |peer| peer.node).ok()?])
+        Some(&self.peers[self.numbers.binary_search(&node).ok()?])
     }
 
     fn add_peer(&mut self, node: Incarnation) {
-        if let Err(index) = self.peers.binary_search_by_key(&node, |peer| peer.node) {
+        if let Err(index) = self.numbers.binary_search(&node) {
             let channel = Mutex::new(Channel::new(self.node, node).on_machine(self.machine));
+            self.numbers.insert(index, node);
             self.peers.insert(index, Peer { node, is_urgent: AtomicBool::new(false), channel });
         }
     }
@@ -319,6 +322,7 @@ impl Switch {
         let newest = membership.newest_member.max(newest);
         membership.newest_member = newest;
         membership.peers.retain(|peer| peer.node > newest || view.member_with(peer.node).is_some());
+        membership.numbers = membership.peers.iter().map(|peer| peer.node).collect();
         for member in view.members.iter().filter(|member| member.incarnation != node) {
             membership.add_peer(member.incarnation);
         }
