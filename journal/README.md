@@ -103,6 +103,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Waiting for every witness, and heeding a late one](late-evidence.md)
 - [Judging a start again, however much later](saved-trials.md)
 - [Why a store that was written off needs both peers](written-off-store-needs-both-peers.md)
+- [A store returns beside a dead peer](the-stores-register.md)
 - [An operator who takes the status at its word](operator-in-the-stores-tests.md)
 - [A store whose disk is full](store-full-disk.md)
 - [Adding stores to a running cluster](store-growth.md)

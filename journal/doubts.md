@@ -28,12 +28,11 @@
 - Once, on starved cores and under constant DDL, [a hot row's holder stood for 10 s](audits/mechanisms-of-0.6.md#every-failure) and showed no wait. It may have waited for the catalog with its locks.
 - Seed 7081 of the wide interleavings names another blocker. One transaction holds a row FOR KEY SHARE and another FOR SHARE, and a third changes a unique column of it. PostgreSQL says that it waits for the first,
   and tidepool for the second. It must outwait both. Perhaps it asks for the weaker lock first, which only FOR SHARE keeps out. That was not traced.
-- Of about 2,400 fresh seeds of `--stack full`, two failed in new ways, and neither was traced. In 7201284 a commit got 53100 when the checker saw no lack of space, before any eviction. So did seed 355, on an earlier build.
-  In 7201896 a `Rewind` waited for 1.5 s, which the checker found no reason for.
-- The stall beside a cut between two zones may come of the voters dropping one of their number, which then can't return across the cut. Seed 7202323 shows the stall.
 
 ## Seen, and judged harmless
 
+- Two seeds of `--stack full` failed for what their checkers lacked. In 7201284 a commit got 53100 while one store was full and another booted in place, for damage. In 7201896 a `Rewind` waited for a long SERIALIZABLE commit, as any read does.
+  Seed 355 failed like the first on an earlier build, and no longer takes that course.
 - A store that was wiped while it had no seat takes its disk for old at each start, until it has served again, since its count never passes the old one. Beside a second
   bad disk the two then wait for an operator, though nothing is lost. One of 4,200 storms showed it.
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.

@@ -41,6 +41,8 @@ Not modelled: which node holds the pending writes of a range, pages that move, r
 
 ## The stores' register (`register.rs`)
 
+This model was replaced by one of [what was built](the-stores-register.md), which needs no trade.
+
 The design said only that write-offs and returns are recorded in four seats. It needs no consensus: the register holds the stores' boot numbers, and merges them by maximum.
 
 - **One new step is enough.** A store that serves, and stands in for a written-off peer, has been in every quorum since. It may *trade* its word: write off its partner in the register, and stand in for that one instead.

@@ -17,7 +17,7 @@ A and B see the same bytes in both. So they serve in the second too, without com
 | Write off no store whose machine still accepts calls | Helps a pause but no cut, and then no peer of a hung store can restart |
 | **Wait, and name the step** | `accept-loss --without B` loses nothing here. It is the operator's promise that B's word is never used |
 
-No fix was built. With three stores none exists that keeps both other promises. With more, stores outside the slice could record C's return, if every boot that leaves a peer out asked them.
+No fix was built. With three stores none exists that keeps both other promises. With more, stores outside the slice could record C's return, if every boot that leaves a peer out asked them. That has [since been built](the-stores-register.md).
 
 ## A second try
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 926: 897 fixed, 9 refused, 7 left, 13 no bug.
+Of 927: 898 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -1015,6 +1015,7 @@ Of 926: 897 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [The planner kept deposing the leader of many stores](planner-deposes-the-leader.md) | fixed |
 | stop | [A disk that was put back stopped its store for an earlier, harmless start](put-back-disk-reopens-a-trial.md) | fixed |
 | stop | [One request outlasted an audit's patience of 12 s](request-outlasted-twelve-seconds.md) | no bug |
+| stop | [A seat was given to a store that could not take it over](seat-given-across-a-cut.md) | fixed |
 | stop | [A second process that took itself for a store became a second leader](second-process-as-a-store.md) | fixed |
 | stop | [A name whose first address was silent could never be called](silent-address-hid-the-next.md) | fixed |
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |

@@ -5,6 +5,9 @@
 //! whether or not a dead third is listed, so nothing is given up. That holds only of a dead one. So a
 //! voter that any other reaches stays, or is put back.
 //!
+//! The map names another voter only after some seconds. A second death meanwhile would stop two for good, so a learner
+//! makes them three at once, until those that are named are back.
+//!
 //! Among few stores all others are learners, so that one is up to date when it is made a voter. A leader could not keep up
 //! its heartbeats to many.
 
@@ -15,7 +18,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, ServerState};
-use tidepool_base::StoreId;
+use tidepool_base::{Shortcut, StoreId};
+use tidepool_store_client::COPIES;
 use tokio::time::{sleep, timeout};
 
 use crate::Raft;
@@ -74,7 +78,11 @@ impl Plane {
         let members = BTreeSet::from_iter(members.map(|(store, _)| store.0));
         let (new, gone) = (&members - &nodes, &(&nodes - &members) - &voters);
         let settled = settled_voters(raft);
-        match self.wanted_voters(&voters, leads_since).await.filter(|it| it.is_subset(&nodes)) {
+        match self
+            .wanted_voters(&voters, &nodes, leads_since)
+            .await
+            .filter(|it| it.is_subset(&nodes))
+        {
             Some(wanted) if settled.as_ref() != Some(&wanted) => Some(wanted.into()),
             _ if settled.is_none() || members.is_empty() => None,
             _ if !new.is_empty() => Some(ChangeMembers::AddNodes(BTreeMap::from_iter(
@@ -88,6 +96,7 @@ impl Plane {
     async fn wanted_voters(
         &self,
         voters: &BTreeSet<u16>,
+        nodes: &BTreeSet<u16>,
         leads_since: Instant,
     ) -> Option<BTreeSet<u16>> {
         let (named, me) = (self.named_voters(), self.me().0);
@@ -112,7 +121,13 @@ impl Plane {
             }
         }
         // Those that the map no longer names stay until their successors are in.
-        wanted.extend(spare.into_iter().filter(|_| !are_all_in));
+        wanted.extend(spare.iter().filter(|_| !are_all_in));
+        if Shortcut::Register.is_on() {
+            let learners = nodes.difference(&named).filter(|it| self.is_there(**it));
+            for &substitute in spare.iter().chain(learners) {
+                wanted.extend((wanted.len() < COPIES).then_some(substitute));
+            }
+        }
         let there = wanted.iter().filter(|store| self.is_there(**store)).count();
         (there >= 2 && 2 * there > wanted.len()).then_some(wanted)
     }

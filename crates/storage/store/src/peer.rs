@@ -9,10 +9,10 @@ use tidepool_base::storage::{LogIndex, PageVersion};
 use tidepool_base::{Incarnation, PageId, StoreId};
 use tidepool_store_client::map::Version;
 use tidepool_store_client::protocol::{LogState, MapNews, PageCopy, Progress, Run};
-use tidepool_store_client::{RangeSet, Seat, Slice};
+use tidepool_store_client::{COPIES, RangeSet, Seat, Slice};
 
 use crate::journal::Space;
-use crate::record::{Doubts, ShareStanding, SourceTrial, Start};
+use crate::record::{Doubts, Panel, Return, ShareStanding, SourceTrial, Start};
 use crate::tree_set::TreeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub(crate) struct PeerMessage {
     /// Those of its earlier processes that had companions, and a bad disk.
     pub bad_starts: Vec<Start>,
     pub fenced: RangeSet,
+    pub returns: Vec<Return>,
     /// The most that the sender has heard of each store, by id.
     pub progress: Vec<Progress>,
     /// The same for each of its own earlier runs, and of the receiver's.
@@ -51,6 +52,13 @@ pub(crate) enum Body {
     Heartbeat(Arc<Report>),
     /// Only for what every message carries.
     Count,
+    /// The answer to [`Question::Consult`].
+    Registered {
+        number: u64,
+        slice: Slice,
+        /// The peers that it serves with, and so could not catch up without.
+        sources: Vec<StoreId>,
+    },
 }
 
 /// How the sender stands with one slice.
@@ -68,8 +76,11 @@ pub(crate) struct Word {
     pub has_swept_former: bool,
     /// The one peer that it takes for dead.
     pub misses: Option<Seat>,
-    /// Of a successor that has copied ahead: a number for this run of it.
+    /// Of a successor that has copied ahead, and could take over: a number for this run of it.
     pub heir: Option<u64>,
+    /// Both by seat: its own panel and those that it has saved, and who has saved its own.
+    pub panels: [Panel; COPIES],
+    pub panel_is_saved_by: [bool; COPIES],
 }
 
 /// What every store tells every other about one lane, and the planner goes by.
@@ -110,6 +121,8 @@ pub(crate) enum Question {
         until: Option<PageId>,
         digests: Vec<(PageId, [u8; 8])>,
     },
+    /// To an arbiter, which needs no part in the slice. Asks for nothing but an exchange of returns.
+    Consult,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

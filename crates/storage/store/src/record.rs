@@ -11,7 +11,7 @@ use tidepool_base::storage::{LogIndex, PageVersion};
 use tidepool_base::{Incarnation, PageId, StoreId, TreeId};
 use tidepool_store_client::map::Version;
 use tidepool_store_client::protocol::{Boots, LogMarks, Progress};
-use tidepool_store_client::{RangeSet, Seat, Slice, StoreMap};
+use tidepool_store_client::{COPIES, RangeSet, Seat, Slice, StoreMap};
 
 use crate::FileId;
 use crate::groups::GroupStanding;
@@ -99,6 +99,11 @@ pub(crate) enum Record {
     Trials(Vec<Trial>),
     /// Likewise.
     SourceTrials(Vec<SourceTrial>),
+    /// Likewise. The panels are by the seat that has named each.
+    Register {
+        returns: Vec<Return>,
+        panels: Vec<(Slice, [Panel; COPIES])>,
+    },
 }
 
 impl Record {
@@ -195,6 +200,24 @@ pub(crate) struct Trial {
 pub(crate) struct SourceTrial {
     pub store: StoreId,
     pub trial: Trial,
+}
+
+/// The stores outside a slice that record the return of a written-off seat, if only the one who names them can be told of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Panel {
+    /// Rises with each that a seat names.
+    pub serial: u64,
+    pub arbiters: [Option<StoreId>; 2],
+}
+
+/// A boot that has left out a peer which may still stand in for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Return {
+    /// Of the lane, at that time.
+    pub slice_count: usize,
+    pub slice: Slice,
+    pub seat: Seat,
+    pub boot: u64,
 }
 
 /// What a replica knows of one slice's seats. Peers tell each other in every message.

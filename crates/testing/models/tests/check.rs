@@ -5,7 +5,8 @@ mod common;
 use common::expect_violation;
 use tidepool_models::{
     chains, confirmations, ghosts, guesses, handover, healing, inheritance, intents, lazy_replay,
-    leases, refute, retiring, sealing, spool, standing_in, switchover, verify, voters, witnesses,
+    leases, refute, register, retiring, sealing, spool, standing_in, switchover, verify, voters,
+    witnesses,
 };
 
 fn sealing(without: Option<sealing::Safeguard>) -> sealing::Sealing {
@@ -155,6 +156,25 @@ fn standing_in_needs_each_safeguard() {
     use standing_in::Safeguard::*;
     for safeguard in [PeersWord, ServingSource] {
         expect_violation(safeguard, refute(standing_in::StandingIn { without: Some(safeguard) }));
+    }
+}
+
+fn register(without: Option<register::Safeguard>) -> register::Register {
+    register::Register { without, boots: 3, panels: 2 }
+}
+
+#[test]
+fn the_register_is_safe() {
+    println!("register: {} states", verify(register(None)));
+}
+
+#[test]
+fn the_register_needs_each_safeguard() {
+    use register::Safeguard::*;
+    for safeguard in
+        [ReturnIsRegistered, WordIsChecked, WarrantIsProved, PanelIsSaved, ServingNamer]
+    {
+        expect_violation(safeguard, refute(register(Some(safeguard))));
     }
 }
 

@@ -3,14 +3,10 @@
 mod common;
 
 use common::expect_violation;
-use tidepool_models::{lazy_turns, ordered_ids, refute, register, verify};
+use tidepool_models::{lazy_turns, ordered_ids, refute, verify};
 
 fn ordered_ids(without: Option<ordered_ids::Safeguard>) -> ordered_ids::OrderedIds {
     ordered_ids::OrderedIds { without, ids: 7 }
-}
-
-fn register(without: Option<register::Safeguard>) -> register::Register {
-    register::Register { without, boots: 3 }
 }
 
 #[test]
@@ -56,18 +52,5 @@ fn lazy_turns_need_each_safeguard() {
         KeepPlaces,
     ] {
         expect_violation(safeguard, refute(lazy_turns::LazyTurns { without: Some(safeguard) }));
-    }
-}
-
-#[test]
-fn the_register_is_safe() {
-    println!("register: {} states", verify(register(None)));
-}
-
-#[test]
-fn the_register_needs_each_safeguard() {
-    use register::Safeguard::*;
-    for safeguard in [FourthSeat, ServingTrader, TraderHeeds] {
-        expect_violation(safeguard, refute(register(Some(safeguard))));
     }
 }

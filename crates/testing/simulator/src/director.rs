@@ -39,7 +39,7 @@ impl Director {
         let growth = grows
             .then(|| self.world.spawn(None, change_stores(self.world.clone(), self.random.fork())));
         match self.shape.load {
-            Load::Rushes => self.make_trouble().await,
+            Load::Rushes | Load::Outages => self.make_trouble().await,
             Load::Steady => self.demand_the_same_rate_after_trouble().await?,
             Load::Payday => sql::demand_a_lasting_rate(&self.world, &mut self.random).await?,
         }

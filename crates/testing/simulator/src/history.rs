@@ -20,7 +20,7 @@ pub struct History {
     pub fair_until: Time,
     /// The stores whose disks have been full, and when that began and ended.
     pub full_disks: Vec<(usize, Range<Time>)>,
-    /// The stores that have crashed, from then until they served again.
+    /// The stores that have crashed or booted in place, from then until they served again.
     pub dead_stores: Vec<(usize, Range<Time>)>,
     /// The stores that have been paused or cut off, and when that began and ended.
     pub silent_stores: Vec<(usize, Range<Time>)>,

@@ -77,6 +77,7 @@ impl Bug {
             "steady",
             "payday",
             "ranks",
+            "outages",
             "fuzzer",
             "stores",
             "scenarios",
@@ -105,6 +106,7 @@ impl Bug {
             "steady" => shape.with_steady_load(),
             "payday" => shape.with_payday(),
             "ranks" => shape.with_ranks(),
+            "outages" => shape.with_outages(),
             _ => shape,
         };
         shape.planted = Some(self.name);

@@ -87,6 +87,8 @@ pub struct Shape {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Load {
     Rushes,
+    /// The same, but little of it, between trials of the stores.
+    Outages,
     /// The faults strike a steady load, whose rate must come back.
     Steady,
     /// There are no faults, and the rate must last.
@@ -256,6 +258,22 @@ impl Shape {
         }
     }
 
+    /// Three to nine stores under a light load, and one trial after another in which some of them are away.
+    pub fn with_outages(mut self) -> Shape {
+        let random = &mut Random::new(self.drawn_from.rotate_left(40) ^ 11);
+        self.founding_stores = random.pick(&[3, 3, 6]);
+        self.stores = self.founding_stores + random.below(4);
+        (self.stack, self.weather, self.broken_clocks) = (Stack::Full, Weather::Stormy, false);
+        self.faults = faults(&mut random.fork(), self.stack, self.weather, self.broken_clocks);
+        (self.nodes, self.rounds, self.ambushes) = (self.nodes.min(3), 2, Vec::new());
+        self.workload.transactions_per_rush = self.workload.transactions_per_rush.min(20);
+        let trials =
+            [Trial::CutBetweenZones, Trial::ReturnBesideAMissingStore, Trial::TwoDeadStores];
+        self.trials = (0..6).map(|_| random.pick(&trials)).collect();
+        self.load = Load::Outages;
+        self
+    }
+
     /// Takes a list like `TIDEPOOL_SHORTCUTS`, or `random`: a subset that the seed draws, and in half the seeds draws again and again.
     pub fn with_shortcuts(mut self, changes: &str) -> Result<Shape, ShortcutError> {
         if changes == "random" {
@@ -288,6 +306,7 @@ impl Shape {
     pub fn name(&self) -> String {
         let stack = format!("{:?}", self.stack).to_lowercase();
         let sql = match &self.sql {
+            None if self.load == Load::Outages => " --outages",
             None => "",
             Some(_) if self.load == Load::Steady => " --steady",
             Some(_) if self.load == Load::Payday => " --payday",

@@ -148,9 +148,11 @@ fn a_seed_with_sql_sends_the_same_bytes_at_any_time_of_day() {
     assert_eq!(first.lines().zip(second.lines()).find(|(a, b)| a != b), None);
 }
 
-/// A known issue, not traced. This seed shows it only while nothing changes its course.
 #[test]
-#[should_panic(expected = "progress in spite of a cut")]
-fn commits_go_on_beside_a_cut_between_two_zones() {
-    assert_all_pass(1, |_| Shape::draw(7_202_323, Some(Stack::Full)));
+fn commits_go_on_beside_cuts_between_zones_and_missing_stores() {
+    let shortcuts = ["register=on", "register=off"];
+    assert_all_pass(40, |seed| {
+        let shape = Shape::draw(seed / 2, None).with_outages();
+        shape.with_shortcuts(shortcuts[seed as usize % 2]).unwrap()
+    });
 }

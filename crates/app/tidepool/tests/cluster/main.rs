@@ -91,6 +91,7 @@ mod read_only;
 mod refusals;
 mod replaced_rows;
 mod reruns;
+mod returning_stores;
 mod rights;
 mod rotation;
 mod round_trip;

@@ -129,7 +129,21 @@ impl Replica {
 
     /// Whether it has been heard within the last few heartbeats.
     pub(super) fn is_in_touch_with(&self, store: StoreId) -> bool {
-        self.attendance.has_heard(store) && !self.is_silent_for(store, self.longest_gap())
+        self.attendance.has_heard(store) && !self.is_missed(store)
+    }
+
+    /// Whether it has been expected in vain for a few heartbeats.
+    pub(super) fn is_missed(&self, store: StoreId) -> bool {
+        self.is_silent_for(store, self.longest_gap())
+    }
+
+    /// For an arbiter, which another store has chosen from its own circle. That lasts until the next map.
+    pub(super) fn add_to_circle(&mut self, store: StoreId) {
+        if !self.is_in_touch_with(store) && !self.circle().contains(&store) {
+            let presence = self.attendance.of(self.now, store);
+            (presence.last_heard, presence.heard_since) = (self.now, None);
+        }
+        self.attendance.circle.insert(store);
     }
 
     pub(super) fn seems_dead(&self, store: StoreId) -> bool {

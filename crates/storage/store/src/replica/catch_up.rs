@@ -9,7 +9,8 @@
 //!
 //! Only then does it answer nodes. It goes on sweeping its peers in turn, for what it missed. A peer
 //! that was written off beforehand is left out of all three steps; see [`super::write_off`]. A store
-//! that is new in its seat has more to do, or less; see [`super::succession`].
+//! that is new in its seat has more to do, or less; see [`super::succession`]. So has one that was written off
+//! itself, and finds a peer gone; see [`super::warrant`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use super::share::Share;
 use super::source_trials::Unproved;
 use super::succession::Sources;
 use super::waiver::Waiver;
+use super::warrant::{Detour, Warrants};
 use super::write_off::boot_after;
 use crate::Condition;
 use crate::contents::{Purpose, Sweep};
@@ -45,6 +47,8 @@ pub(super) enum Step {
     Serve,
     /// This is for [`super::succession`].
     Claim(StoreId),
+    /// This for [`super::register`].
+    Consult(StoreId),
     /// And these for [`super::inquest`].
     OpenInquest,
     Inquire(StoreId),
@@ -84,6 +88,8 @@ pub(super) struct CatchUp {
     pub waiver: Waiver,
     /// The written-off seat that this catch-up does without.
     pub spared: Option<Seat>,
+    pub warrants: Warrants,
+    pub detour: Option<Detour>,
     /// It copies as the slice's one bad disk, so its sources' words are good.
     is_recovering: bool,
     /// What the sweep that is under way will earn, if its source stays whole.
@@ -123,6 +129,7 @@ impl CatchUp {
             rumoured_boot,
             rumoured_sound_boot,
             waiver: self.waiver.clone(),
+            warrants: self.warrants,
             is_suspicious: true,
             inquest: Inquest::at_boot(self.inquest.losses_at_boot),
             ..CatchUp::default()
@@ -132,7 +139,12 @@ impl CatchUp {
 
 impl Share {
     pub fn boot(&mut self, replica: &mut Replica) {
+        self.boot_by(replica, None);
+    }
+
+    pub fn boot_by(&mut self, replica: &mut Replica, detour: Option<Detour>) {
         self.catch_up = CatchUp {
+            detour,
             stage: Stage::Introducing,
             last_start: replica.now,
             is_suspicious: false,
@@ -141,11 +153,14 @@ impl Share {
         };
         if self.role != Role::Holder {
             return;
-        } else if let Some(plan) = self.plan_inheritance(replica) {
+        } else if detour.is_none()
+            && let Some(plan) = self.plan_inheritance(replica)
+        {
             (self.catch_up.plan, self.catch_up.is_inheriting) = (plan.into(), true);
             self.catch_up.inquest = Inquest::at_boot(None);
         } else {
-            let peers = || self.peers().map(|(_, peer)| peer);
+            let left_out = detour.map(|it| it.left_out);
+            let peers = || self.peers().filter(|it| Some(it.0) != left_out).map(|(_, peer)| peer);
             let sources = || peers().chain(self.further_source());
             let plan = (sources().map(Step::Introduce))
                 .chain([Step::ChooseBoot])
@@ -178,7 +193,11 @@ impl Share {
                     let theirs = replica.attendance.get(peer)?.foreign_cluster?;
                     Some(Condition::Foreign { peer, theirs, ours: replica.map.cluster? })
                 });
-                foreign.unwrap_or(Condition::WaitingFor(peer))
+                // Giving up an arbiter would not help a store that returns.
+                let detour =
+                    self.catch_up.detour.filter(|_| plan.front() == Some(&Step::Consult(peer)));
+                let awaited = detour.map_or(peer, |it| self.placement.seats[it.left_out].store);
+                foreign.unwrap_or(Condition::WaitingFor(awaited))
             }
             (_, _, None, Some(&Step::Sweep(from))) => Condition::Copying { from, percent },
             _ => Condition::Starting,
@@ -197,9 +216,12 @@ impl Share {
 
     pub fn tick(&mut self, replica: &mut Replica, is_suspicious: bool) {
         self.catch_up.is_suspicious |= is_suspicious;
+        self.review_panel(replica);
+        self.review_detour(replica);
         let is_background = self.is_in_background();
         let is_overdue = self.catch_up.questions.is_overdue(replica.now);
         let has_other_way = self.catch_up.stage == Stage::Introducing
+            && self.catch_up.detour.is_none()
             && replica.now - self.catch_up.last_start >= PATIENCE
             && self.testator(replica).is_some();
         match self.catch_up.plan.front() {
@@ -279,6 +301,7 @@ impl Share {
         match self.catch_up.plan.front() {
             Some(Step::Introduce(_)) => {
                 self.catch_up.spared = self.catch_up.spared.or(dispensable);
+                self.plan_proof(replica, peer);
                 if !word.serves && self.placement.seat_of(peer).is_some() {
                     replica.note_companion(peer);
                 }
@@ -286,6 +309,12 @@ impl Share {
             // The third store has returned, and may not have heard of this boot.
             Some(Step::Announce(_)) if self.catch_up.spared.is_some() && dispensable.is_none() => {
                 return self.boot(replica);
+            }
+            Some(Step::Announce(_)) => {
+                self.plan_check_of_word(replica, peer, word);
+                if !self.plan_registration(replica, word) {
+                    return self.boot(replica);
+                }
             }
             Some(Step::Claim(_)) => self.claim(word),
             Some(Step::Inquire(_)) => self.catch_up.inquest.hear(doubts, answer),
@@ -297,7 +326,7 @@ impl Share {
     /// Follows the plan until it must wait for an answer, or rest.
     pub fn advance(&mut self, replica: &mut Replica) {
         while let Some(&step) = self.catch_up.plan.front() {
-            if self.can_skip(step) {
+            if self.can_skip(replica, step) {
                 self.finish_step(replica.now);
                 continue;
             } else if !self.may_ask(replica) {
@@ -308,6 +337,10 @@ impl Share {
                 Step::Introduce(peer) => Some((peer, Question::Introduce)),
                 Step::Claim(_) if !self.may_claim() => return,
                 Step::Announce(peer) | Step::Claim(peer) => Some((peer, Question::Announce)),
+                Step::Consult(arbiter) => {
+                    replica.add_to_circle(arbiter);
+                    Some((arbiter, Question::Consult))
+                }
                 Step::Sweep(peer) => self.next_of_sweep(replica).map(|question| (peer, question)),
                 Step::OpenInquest => {
                     self.open_inquest(replica);
@@ -330,8 +363,8 @@ impl Share {
         }
     }
 
-    fn can_skip(&self, step: Step) -> bool {
-        let CatchUp { waiver, spared, is_inheriting, .. } = &self.catch_up;
+    fn can_skip(&self, replica: &Replica, step: Step) -> bool {
+        let CatchUp { waiver, spared, is_inheriting, detour, .. } = &self.catch_up;
         let is_predecessor = |store| self.predecessor() == Some(store);
         match step {
             Step::Sweep(_) if *is_inheriting => planted!(copy_ahead_counts),
@@ -343,11 +376,14 @@ impl Share {
                 waiver.without.contains(&store)
                     || spared.is_some_and(|seat| self.placement.seats[seat].store == store)
             }
+            Step::Consult(store) => {
+                detour.is_none() && replica.attendance.get(store).is_some_and(|it| it.is_given_up)
+            }
             _ => false,
         }
     }
 
-    fn finish_step(&mut self, now: Moment) {
+    pub fn finish_step(&mut self, now: Moment) {
         self.catch_up.plan.pop_front();
         self.catch_up.abandon_step();
         self.catch_up.last_end = now;
@@ -363,6 +399,9 @@ impl Share {
         };
         self.catch_up.is_recovering =
             replica.doubts.has_lost_data && matches!(purpose, Purpose::Recover);
+        if self.catch_up.stage == Stage::Announcing {
+            self.note_announced();
+        }
         let CatchUp { stage, sweep, questions, last_start, .. } = &mut self.catch_up;
         if self.role == Role::Holder {
             *stage = Stage::Copying.max(*stage);
@@ -384,6 +423,13 @@ impl Share {
 
     fn choose_boot(&mut self, replica: &mut Replica) -> bool {
         let (seat, floor) = (self.seat, boot_before(self.tenure().generation));
+        if !self.is_warranted() {
+            return false;
+        } else if self.keeps_its_boot() {
+            self.enter_return(replica);
+            self.catch_up.stage = Stage::Announcing;
+            return true;
+        }
         let latest = self.latest_boot(seat);
         let is_relied_on = self.catch_up.has_unwell_peer || self.has_waived_a_source();
         let needs_witnesses = is_relied_on && (latest > 0 || replica.was_empty);
@@ -400,7 +446,9 @@ impl Share {
             replica.has_found_damage = true;
             return false;
         }
+        self.prove_warrants();
         self.standing.boots[seat] = boot_after(latest.max(floor));
+        self.enter_return(replica);
         if replica.doubts.has_lost_data {
             tracing::warn!(lane = %replica.lane, slice = self.slice, "the disk is empty, old or damaged");
         } else if !self.is_new_in_seat() {
@@ -430,6 +478,7 @@ impl Share {
         replica.counts.begin();
         let catch_up = &mut self.catch_up;
         catch_up.is_suspicious |= catch_up.spared.take().is_some() || catch_up.is_inheriting;
+        (catch_up.warrants, catch_up.detour) = Default::default();
         (catch_up.stage, catch_up.last_batch) = (Stage::Syncing, replica.journal.last_used());
         (catch_up.waiver, catch_up.is_inheriting, catch_up.sources) = Default::default();
         catch_up.last_start = catch_up.last_end;

@@ -58,7 +58,7 @@ impl DiskWork {
         let name = |it: &PeerMessage| match it.body {
             Body::Question { number, .. } => Some((number, true)),
             Body::Answer { number, .. } => Some((number, false)),
-            Body::Heartbeat(_) | Body::Count => None,
+            Body::Heartbeat(_) | Body::Count | Body::Registered { .. } => None,
         };
         self.errands.values().any(|errand| match errand {
             Errand::PeerLookup(from, it) | Errand::Question(from, it) => {
@@ -226,6 +226,7 @@ impl Replica {
             self.journal.note(&Record::Placed(self.standing()));
             self.trials.record().inspect(|record| self.journal.note(record));
             self.source_trials.record().inspect(|record| self.journal.note(record));
+            self.register_record().inspect(|record| self.journal.note(record));
         }
         self.disk_work.dead_segments = self.upkeep.finish_batch();
         self.disk_work.is_urgent = false;

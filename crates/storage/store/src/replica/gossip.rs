@@ -7,7 +7,7 @@ use tidepool_store_client::protocol::{self, MapNews};
 use super::outbox::Frame;
 use super::share::Share;
 use super::{Party, Replica};
-use crate::peer::{Body, PeerMessage, Word};
+use crate::peer::{Body, PeerMessage, Question, Word};
 
 impl Replica {
     pub(super) fn handle_peer(&mut self, peer: StoreId, message: PeerMessage) {
@@ -18,6 +18,7 @@ impl Replica {
             start,
             bad_starts,
             fenced,
+            returns,
             progress,
             earlier_counts,
             is_busy,
@@ -29,6 +30,7 @@ impl Replica {
         self.note_presence(peer);
         self.take_back(peer);
         self.learn_fences(&fenced);
+        self.learn_returns(returns);
         let count = progress.get(usize::from(peer.0)).copied().unwrap_or_default();
         self.hear_counts(peer, progress, earlier_counts);
         self.hear_starts(peer, (start, &bad_starts), count);
@@ -45,6 +47,14 @@ impl Replica {
                 if !self.circle().contains(&peer) {
                     self.send_to_peer(peer, Body::Count);
                 }
+            }
+            Body::Question { number, word, question: Question::Consult } => {
+                self.answer_consultation(peer, number, word.slice);
+            }
+            Body::Registered { number, slice, sources } => {
+                self.with_share(slice, |share, it| {
+                    share.hear_arbiter(it, (peer, number), &sources)
+                });
             }
             Body::Question { number, word, question } => {
                 self.hear_word(peer, &word, |share, it| share.answer(it, peer, number, question));
@@ -74,6 +84,7 @@ impl Replica {
             start: self.trials.current.start,
             bad_starts: self.trials.bad_starts(),
             fenced: self.fenced.clone(),
+            returns: self.register.returns.clone(),
             progress: self.counts_to_tell(),
             earlier_counts: self.counts.earlier_for(peer),
             is_busy: self.pace.is_busy(self.now),

@@ -15,12 +15,14 @@ mod inquest;
 mod outbox;
 mod progress;
 mod questions;
+mod register;
 mod share;
 mod source_trials;
 mod succession;
 mod trial;
 mod upkeep;
 mod waiver;
+mod warrant;
 mod witness;
 mod write_off;
 
@@ -42,6 +44,7 @@ use self::disk_work::{DiskWork, Errand};
 use self::outbox::{Frame, Outbox};
 use self::progress::Counts;
 use self::questions::Pace;
+use self::register::Register;
 use self::share::Share;
 use self::source_trials::SourceTrials;
 use self::trial::Trials;
@@ -79,6 +82,7 @@ pub struct Replica {
     doubts: Doubts,
     birth: u64,
     fenced: RangeSet,
+    register: Register,
     /// By slice, for those in which it has a role. One is missing while it is at work.
     shares: Vec<Option<Box<Share>>>,
     /// A share has found that the disk is old.
@@ -114,6 +118,7 @@ impl Replica {
         let mut contents = contents::for_lane(lane, &config);
         let mut standing = Ok(Standing { store: me, birth, ..Standing::default() });
         let (mut counts, mut trials, mut source_trials) = (Counts::new(me), Vec::new(), Vec::new());
+        let (mut register, mut panels) = (Register::default(), Vec::new());
         let mut journal = Journal::open(
             disk,
             config.segment_sizes(lane),
@@ -124,6 +129,9 @@ impl Replica {
                 Record::Placed(saved) => standing = Ok(saved),
                 Record::Trials(saved) => trials = saved,
                 Record::SourceTrials(saved) => source_trials = saved,
+                Record::Register { returns, panels: saved } => {
+                    (register, panels) = (Register { returns, has_record: true }, saved)
+                }
                 Record::Standing(saved) => standing = saved.migrate(lane, config.section_mask),
                 Record::Progress(key, saved) => {
                     counts.replay(groups::store_of_count(me, key), saved)
@@ -150,6 +158,7 @@ impl Replica {
             doubts,
             birth,
             fenced,
+            register,
             shares: Vec::new(),
             has_found_damage: false,
             standing_batch: BatchNumber::default(),
@@ -175,7 +184,7 @@ impl Replica {
             replica.note_damage();
         }
         replica.draw_circle();
-        replica.restore_shares(&map, &shares);
+        replica.restore_shares(&map, &shares, &panels);
         Ok(replica)
     }
 

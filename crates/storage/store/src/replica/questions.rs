@@ -86,6 +86,10 @@ impl Questions {
         self.pending.first().map(|pending| (pending.peer, pending.first_asked))
     }
 
+    pub fn awaits(&self, peer: StoreId, number: u64) -> bool {
+        self.pending.iter().any(|it| (it.number, it.peer) == (number, peer))
+    }
+
     pub fn is_overdue(&self, now: Moment) -> bool {
         let patience = PATIENCE * (1 << self.slowness);
         self.oldest().is_some_and(|(_, asked)| now - asked.max(self.last_answer.0) >= patience)
@@ -124,7 +128,9 @@ impl Share {
             let Pending { ref question, last_asked: asked, .. } =
                 self.catch_up.questions.pending[position];
             let is_missed = match question {
-                Question::Introduce | Question::Announce => now - asked >= QUICK_RETRY,
+                Question::Introduce | Question::Announce | Question::Consult => {
+                    now - asked >= QUICK_RETRY
+                }
                 // Answers are large, and wait for each other. One is missed when a later one has
                 // overtaken it, or when it is the next and none has come for a while.
                 _ if asked < answered_question => now - asked >= RETRY * (1 << slowness),
@@ -201,7 +207,7 @@ impl Share {
         }
         let is_awaited = |it: &Pending| (it.number, it.peer) == (number, peer);
         let Some(position) = questions.pending.iter().position(is_awaited) else { return };
-        if self.catch_up.is_inheriting && !self.may_inherit(word) {
+        if (self.catch_up.is_inheriting && !self.may_inherit(word)) || !self.is_warranted() {
             return self.boot(replica);
         } else if !self.has_room_for(replica, &answer) {
             if self.catch_up.stage == Stage::Copying {

@@ -9,14 +9,15 @@ use std::sync::Arc;
 use tidepool_base::{StoreId, mark, planted};
 use tidepool_store_client::map::{Placement, Role, Tenure};
 use tidepool_store_client::protocol::{Boots, is_written_off};
-use tidepool_store_client::{Seat, Slice, StoreMap};
+use tidepool_store_client::{COPIES, Seat, Slice, StoreMap};
 
 use super::Replica;
 use super::catch_up::{CatchUp, Stage};
+use super::register::Panels;
 use super::succession::Succession;
 use crate::contents::Holdings;
 use crate::peer::Word;
-use crate::record::{Doubts, ShareStanding};
+use crate::record::{Doubts, Panel, ShareStanding};
 
 pub(super) struct Share {
     pub slice: Slice,
@@ -25,6 +26,7 @@ pub(super) struct Share {
     /// The one that it holds, will hold or has held.
     pub seat: Seat,
     pub standing: ShareStanding,
+    pub panels: Panels,
     pub catch_up: CatchUp,
     pub succession: Succession,
 }
@@ -54,12 +56,20 @@ impl Replica {
     }
 
     /// At a boot, from what the journal says.
-    pub(super) fn restore_shares(&mut self, map: &Arc<StoreMap>, saved: &[(Slice, ShareStanding)]) {
+    pub(super) fn restore_shares(
+        &mut self,
+        map: &Arc<StoreMap>,
+        saved: &[(Slice, ShareStanding)],
+        panels: &[(Slice, [Panel; COPIES])],
+    ) {
         if self.replace_map(map).is_none() {
             return;
         }
         for &(slice, standing) in saved {
             self.with_share(slice, |share, _| share.standing = standing);
+        }
+        for &(slice, named) in panels {
+            self.with_share(slice, |share, _| share.panels.named = named);
         }
         self.for_each_share(|share, replica| {
             share.heed(replica.doubts);
@@ -99,8 +109,17 @@ impl Replica {
         self.contents.hold(&mut self.journal, Holdings::of(me, self.lane, map));
         let share_in = |(slice, placement): (Slice, &Placement)| {
             let ((role, seat), placement) = (placement.role_of(me)?, placement.clone());
-            let (standing, catch_up, succession) = Default::default();
-            Some(Box::new(Share { slice, placement, role, seat, standing, catch_up, succession }))
+            let (standing, panels, catch_up, succession) = Default::default();
+            Some(Box::new(Share {
+                slice,
+                placement,
+                role,
+                seat,
+                standing,
+                panels,
+                catch_up,
+                succession,
+            }))
         };
         let shares = map.placements(self.lane).iter().enumerate().map(share_in).collect();
         let earlier = std::mem::replace(&mut self.shares, shares);
@@ -181,7 +200,9 @@ impl Share {
             is_whole: serves && !replica.contents.has_losses_in(self.slice),
             has_swept_former: serves && self.succession.has_swept_former,
             misses: self.missed_seat(replica),
-            heir: self.succession.heir,
+            heir: self.succession.heir.filter(|_| self.reaches_its_sources(replica)),
+            panels: self.panels.named,
+            panel_is_saved_by: self.panel_is_saved_by(),
         }
     }
 
@@ -200,8 +221,11 @@ impl Share {
         }
         self.learn_boots(replica, word.standing.boots);
         let Some(seat) = self.placement.seat_of(peer) else { return };
-        self.succession.hear(seat, word, self.tenure().generation);
+        let has_news = self.succession.hear(seat, word, self.tenure().generation);
+        replica.attendance.has_news |= has_news && self.role == Role::Successor;
+        self.hear_panels(replica, seat, word);
         if self.role == Role::Holder {
+            self.hear_warrant(seat, word);
             self.catch_up.has_unwell_peer |= !word.is_whole;
             self.write_off(replica, word.misses.filter(|_| word.is_whole));
         }
@@ -242,8 +266,8 @@ impl Share {
             slice_split_in_a_handover,
             old.slice != self.slice && old.placement.handover.is_some()
         );
-        self.standing = old.standing;
-        self.succession.heir = old.succession.heir;
+        (self.standing, self.panels) = (old.standing, old.panels);
+        (self.succession.heir, self.succession.run) = (old.succession.heir, old.succession.run);
         if tenure_of(self).is_none() || tenure_of(self) != tenure_of(old) {
             (self.standing.stands_in_for, self.standing.covers) = (None, None);
             return self.boot(replica);

@@ -34,6 +34,8 @@ pub(super) struct Succession {
     sweeps_ahead: u32,
     /// Drawn once it has copied ahead, and given up once it has served or chosen a boot.
     pub heir: Option<u64>,
+    /// The same, but never given up.
+    pub run: Option<u64>,
     /// While it served, for what it has lost.
     pub has_swept_former: bool,
     /// The last attempt was to inherit, so the next is to boot.
@@ -45,10 +47,11 @@ pub(super) struct Succession {
 }
 
 impl Succession {
-    pub fn hear(&mut self, seat: Seat, word: &Word, generation: Version) {
+    /// Returns whether the holder of that seat has begun or ceased to serve.
+    pub fn hear(&mut self, seat: Seat, word: &Word, generation: Version) -> bool {
         self.is_known_to_peer = true;
-        self.serving_peers[seat] = word.serves;
         self.is_former_covered |= word.standing.covers == Some(generation);
+        std::mem::replace(&mut self.serving_peers[seat], word.serves) != word.serves
     }
 }
 
@@ -94,6 +97,13 @@ impl Share {
             || next.placement.handover.is_some_and(is_heir)
     }
 
+    /// Whether the seat was given to this process, so that no earlier one has served in it.
+    pub fn is_first_in_seat(&self) -> bool {
+        let is_ours =
+            |it| matches!(it, Handover::Seated { heir, .. } if self.succession.run == Some(heir));
+        self.placement.handover.is_some_and(is_ours)
+    }
+
     /// For a former holder that has restarted. Its disk may be the slice's bad one until this store serves.
     pub fn awaited_successor(&self) -> Option<StoreId> {
         let is_awaited = self.role == Role::Former && !self.succession.serving_peers[self.seat];
@@ -116,8 +126,20 @@ impl Share {
         self.succession.sweeps_ahead += 1;
         if taken <= SHORT_SWEEP || self.succession.sweeps_ahead >= MAX_SWEEPS {
             self.succession.heir = Some(replica.next_number());
+            self.succession.run = self.succession.heir;
             replica.attendance.has_news = true;
         }
+    }
+
+    /// Whether it could take either way. Any one holder does for copying ahead, but a successor that was
+    /// seated across a cut would leave the slice with two copies until that is mended.
+    pub fn reaches_its_sources(&self, replica: &Replica) -> bool {
+        let is_reached = |(seat, store): (Seat, StoreId)| {
+            self.succession.serving_peers[seat] && replica.is_in_touch_with(store)
+        };
+        let may_inherit =
+            is_reached((self.seat, self.tenure().store)) && self.peers().any(is_reached);
+        may_inherit || self.peers().all(is_reached) || planted!(successor_seated_across_a_cut)
     }
 
     /// The steps of inheriting, if it is the turn of that way.
@@ -158,6 +180,10 @@ impl Share {
     pub fn expects_to_need_former(&self) -> bool {
         let Succession { serving_peers, is_former_covered, .. } = self.succession;
         !self.can_do_without_former(is_former_covered, |seat| serving_peers[seat])
+    }
+
+    pub fn do_both_peers_serve(&self) -> bool {
+        self.peers().all(|(seat, _)| self.succession.serving_peers[seat])
     }
 
     pub fn has_serving_peer(&self) -> bool {

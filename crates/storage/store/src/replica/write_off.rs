@@ -9,15 +9,16 @@
 //!    quorum includes it. So it *stands in* for A, and saves that fact.
 //!
 //! A returns by an ordinary boot, whose announcement to both ends this. So a wrong guess about A's
-//! death costs A a catch-up, and nothing more.
+//! death costs A a catch-up, and nothing more. If one of the two has died meanwhile, see [`super::warrant`].
 
-use tidepool_base::{StoreId, planted};
+use tidepool_base::{StoreId, mark, planted};
 use tidepool_store_client::Seat;
 use tidepool_store_client::protocol::is_written_off;
 
 use super::Replica;
 use super::catch_up::{CatchUp, Stage, Step};
 use super::share::Share;
+use crate::peer::Word;
 use crate::record::{Doubts, ShareStanding};
 
 pub(super) fn boot_after(boot: u64) -> u64 {
@@ -98,6 +99,24 @@ impl Share {
             self.catch_up.abandon_step();
             self.catch_up.plan.push_front(Step::Introduce(peer.0));
         }
+    }
+
+    /// For the answer to an announcement that has left out a seat. That may have returned beside the
+    /// store whose word is not relied on, so the arbiters for such a return are asked next.
+    pub fn plan_check_of_word(&mut self, replica: &Replica, peer: StoreId, word: &Word) {
+        let (Some(spared), Some(seat)) = (self.catch_up.spared, self.placement.seat_of(peer))
+        else {
+            return;
+        };
+        let is_theirs = word.standing.stands_in_for == Some(spared)
+            && word.standing.boots[spared] == self.standing.boots[spared];
+        let panel = if is_theirs { word.panels[self.seat] } else { self.panels.named[seat] };
+        mark!(word_checked_with_arbiters, panel.arbiters().next().is_some());
+        // An arbiter that has got a seat since can't trust its own copy of the register.
+        let absent = self.placement.seats[spared].store;
+        let arbiters = panel.arbiters().map(|it| if it == replica.config.me { absent } else { it });
+        let arbiters = arbiters.filter(|_| !planted!(word_needs_no_arbiter));
+        self.plan_consultations(replica, 1, arbiters);
     }
 
     /// The seat that a boot can do without, judging by what the other peer has just said. This replica's

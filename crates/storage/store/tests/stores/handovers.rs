@@ -286,3 +286,21 @@ fn a_page_that_two_stores_have_lost_does_not_move_in_its_older_version() {
         assert_eq!(read_after_damage(&holders), None, "{holders:?}");
     }
 }
+
+#[test]
+fn no_seat_goes_to_a_store_that_is_cut_off_from_its_sources() {
+    let read = || {
+        let mut cluster = Cluster::new();
+        cluster.save(1, image(0, 1, "old"));
+        cluster.add_store(None);
+        cluster.cut(D, &[A, B]);
+        cluster.leader = Some(C);
+        cluster.run(6000);
+        cluster.crash(C);
+        try_to_read(&mut cluster)
+            .filter(|_| cluster.status(D).pages.condition == Condition::Serving)
+    };
+    assert_eq!(read().as_deref(), Some("old"));
+    let _bug = Planted::new("successor_seated_across_a_cut");
+    assert_eq!(read(), None);
+}

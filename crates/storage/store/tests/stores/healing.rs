@@ -359,7 +359,10 @@ fn copies_of_the_disks_start_though_two_successors_need_each_other() {
     cluster.cut(B, &[C, store(3)]);
     cluster.cut(C, &[store(3)]);
     cluster.remove_store(B).unwrap();
+    // As if the cuts had come just as they were seated.
+    let bug = Planted::new("successor_seated_across_a_cut");
     cluster.run(3000);
+    drop(bug);
     let is_seated = |it: &&Placement| (0..3).any(|seat| it.former_in(seat).is_some());
     assert!(cluster.map.placements(Lane::Page).iter().filter(is_seated).count() > 1);
     for store in cluster.stores() {

@@ -24,6 +24,7 @@ mod processes;
 mod races;
 mod random;
 mod restarts;
+mod returns;
 mod space;
 mod witnesses;
 mod write_off;

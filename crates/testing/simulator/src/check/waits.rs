@@ -71,6 +71,9 @@ fn validations_end(history: &History, read: &Call) -> Time {
         Request::Read { rows, .. } => rows.contains(row),
         Request::ReadLatest(wanted) => wanted == row,
         Request::Scan(scan) => scan.tree == row.tree && scan.range.contains(&row.key),
+        Request::Rewind { reads, .. } => {
+            reads.ranges.iter().any(|(tree, range)| *tree == row.tree && range.contains(&row.key))
+        }
         _ => false,
     };
     let is_in_the_way = |commit: &Commit| {

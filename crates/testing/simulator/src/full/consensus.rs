@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidepool_base::StoreId;
+use tidepool_base::{Shortcut, StoreId};
 use tidepool_membership::{
     Caller, Command, Electorate, KeeperOutput, ProcessId, Proposal, State, Term, is_condemnation,
     wants_relay,
@@ -30,6 +30,8 @@ pub struct Consensus {
     /// A store and its boot.
     leader: Option<(usize, u32)>,
     next_election: Time,
+    /// For a trial that healing would cut short.
+    pub(super) is_planner_idle: bool,
     /// When each store last heard another keeper, which may be after it has ceased to lead.
     consulted_at: [Option<Time>; MOST_STORES],
 }
@@ -89,6 +91,7 @@ impl Consensus {
             term: 0,
             leader: None,
             next_election: Time::ZERO,
+            is_planner_idle: false,
             consulted_at: [None; MOST_STORES],
         }
     }
@@ -120,6 +123,15 @@ impl World {
     /// In the eyes of this store.
     pub(super) fn voters_of(&self, store: usize) -> Vec<usize> {
         (0..self.stores.len()).filter(|&it| self.consensus.logs[store].has_voter(it)).collect()
+    }
+
+    /// A shipped store is not ready until it is a voter again, since the two that are left need each other.
+    pub(super) fn why_voters_change(&mut self) -> Option<String> {
+        let is_settled = |log: &Log| {
+            log.end == self.consensus.committed_end && log.voters == [log.named_voters()]
+        };
+        let leaders_log = self.working_leader().map(|it| &self.consensus.logs[it]);
+        (!leaders_log.is_some_and(is_settled)).then(|| "the voters are changing".to_owned())
     }
 
     pub(super) fn working_leader(&self) -> Option<usize> {
@@ -160,7 +172,14 @@ impl World {
         let are_all_in = named.iter().copied().filter(is_alive).all(|it| may_vote(&it));
         let spare = present.iter().filter(|_| !are_all_in);
         let wanted = named.iter().chain(spare).copied().filter(is_alive).filter(may_vote);
-        let wanted: BTreeSet<_> = wanted.chain([leader]).collect();
+        let mut wanted: BTreeSet<_> = wanted.chain([leader]).collect();
+        if Shortcut::Register.is_on() {
+            let members = Vec::from_iter(log.state.map().members().map(|it| usize::from(it.0.0)));
+            let voting = present.iter().copied().filter(is_alive);
+            for substitute in voting.chain(members.into_iter().filter(is_there)) {
+                wanted.extend((wanted.len() < FIRST_VOTERS).then_some(substitute));
+            }
+        }
         let there = wanted.iter().copied().filter(is_there).count();
         let voters = if log.end != self.consensus.committed_end {
             return;

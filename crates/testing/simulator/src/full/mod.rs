@@ -6,6 +6,7 @@ mod evictions_in_a_row;
 mod faults;
 mod node;
 mod placing;
+mod returns;
 mod stores;
 mod trials;
 mod zombies;

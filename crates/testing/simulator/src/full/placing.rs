@@ -57,7 +57,7 @@ impl World {
     }
 
     /// The newest that a running store has.
-    fn store_map(&self) -> Arc<StoreMap> {
+    pub(super) fn store_map(&self) -> Arc<StoreMap> {
         let replicas = self.stores.iter().flat_map(|it| &it.running).flat_map(|it| &it.replicas);
         replicas.map(Replica::map).max_by_key(|map| map.version).cloned().unwrap_or_default()
     }

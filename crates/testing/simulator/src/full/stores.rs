@@ -1,6 +1,7 @@
 //! The processes of the stores. Each lane of each syncs in its own time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidepool_base::{ClusterId, Moment, StoreId};
@@ -12,7 +13,7 @@ use super::consensus::{FIRST_VOTERS, caller};
 use super::disk::SimulatedDisk;
 use crate::network::{Packet, Place};
 use crate::random::Random;
-use crate::time::{Clock, NEVER, millis};
+use crate::time::{Clock, NEVER, Time, millis};
 use crate::world::{Event, World, note};
 
 pub const CLUSTER: ClusterId = ClusterId(7);
@@ -57,6 +58,10 @@ pub enum Timer {
     Tick,
     Job(u64),
     Replication,
+}
+
+fn is_serving(lane: &LaneStatus) -> bool {
+    matches!(lane.condition, Condition::Serving | Condition::ShortOfSpace)
 }
 
 impl StoreProcess {
@@ -177,7 +182,8 @@ impl World {
         match event {
             StoreEvent::Heartbeat => {
                 self.heartbeat();
-                if self.stores.len() > FIRST_VOTERS && self.random.percent(30) {
+                let may_plan = self.stores.len() > FIRST_VOTERS && !self.consensus.is_planner_idle;
+                if may_plan && self.random.percent(30) {
                     self.plan();
                 }
             }
@@ -200,12 +206,7 @@ impl World {
                 running.keeper.handle_tick(now);
                 let had_caught_up = running.has_caught_up;
                 running.has_caught_up = had_caught_up
-                    || running.replicas.iter().all(|replica| {
-                        matches!(
-                            replica.status().condition,
-                            Condition::Serving | Condition::ShortOfSpace
-                        )
-                    });
+                    || running.replicas.iter().all(|replica| is_serving(&replica.status()));
                 if running.has_caught_up && !had_caught_up {
                     self.stores[store].voting_boot = self.stores[store].boot;
                     (0..self.stores.len()).for_each(|voter| self.tell_log(voter));
@@ -280,16 +281,26 @@ impl World {
         }
         self.carry_out_for_keeper(store);
         self.note_return(store);
+        self.note_abstention(store);
+    }
+
+    /// A store that finds damage boots in place. That is looked for only beside a full disk, where it matters.
+    fn note_abstention(&mut self, store: usize) {
+        let is_booting = |it: &LaneStatus| !is_serving(it) && it.condition != Condition::Removed;
+        let is_open = |(_, spell): &&(usize, Range<Time>)| spell.end == NEVER;
+        if self.history.full_disks.iter().filter(is_open).any(|it| it.0 != store)
+            && !self.history.dead_stores.iter().filter(is_open).any(|it| it.0 == store)
+            && self.stores[store].statuses().is_some_and(|lanes| lanes.iter().any(is_booting))
+        {
+            self.history.dead_stores.push((store, self.now()..NEVER));
+        }
     }
 
     fn note_return(&mut self, store: usize) {
         let now = self.now();
         let spells = self.history.dead_stores.iter_mut();
         for (_, spell) in spells.filter(|(dead, spell)| *dead == store && spell.end == NEVER) {
-            let serves = |it: &LaneStatus| {
-                matches!(it.condition, Condition::Serving | Condition::ShortOfSpace)
-            };
-            if self.stores[store].statuses().is_some_and(|lanes| lanes.iter().all(serves)) {
+            if self.stores[store].statuses().is_some_and(|lanes| lanes.iter().all(is_serving)) {
                 spell.end = now;
             }
         }

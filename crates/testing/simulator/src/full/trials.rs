@@ -1,9 +1,12 @@
 //! Faults of the stores and between zones that come with a demand of their own, *while* they last.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tidepool_base::StoreId;
 use tidepool_store::{Condition, Lane, LaneStatus};
 use tidepool_store_client::COPIES;
+use tidepool_store_client::map::Placement;
 
 use super::disk::Damage;
 use crate::check::Verdict;
@@ -29,6 +32,8 @@ pub enum Trial {
     EvictionsInARow,
     /// A store stays dead until the others have its share, and then a second dies. Commits must go on.
     TwoDeadStores,
+    /// A store restarts, and a second goes missing meanwhile. Commits must go on, and a bad disk must then lose none.
+    ReturnBesideAMissingStore,
 }
 
 impl Trial {
@@ -41,7 +46,8 @@ impl Trial {
             Trial::SlowNodes,
             Trial::EvictionsInARow,
         ];
-        all.into_iter().filter(|_| random.percent(20)).chain([Trial::TwoDeadStores]).collect()
+        let of_many_stores = [Trial::TwoDeadStores, Trial::ReturnBesideAMissingStore];
+        all.into_iter().filter(|_| random.percent(20)).chain(of_many_stores).collect()
     }
 }
 
@@ -61,7 +67,17 @@ impl World {
         Some(format!("store{unsound} is unsound"))
     }
 
-    fn routes_where(&self, holds: impl Fn(Place, Place) -> bool) -> Vec<Route> {
+    /// They do after a zone's last store has been healed away, until it has its share again.
+    fn why_copies_share_a_zone(&mut self) -> Option<String> {
+        let zones = |it: &Placement| {
+            BTreeSet::from_iter(it.holders().map(|it| zone_of(Place::Store(it.0.into()))))
+        };
+        let map = self.shape.has_zones.then(|| self.store_map())?;
+        let (lane, slice, _) = map.all_placements().find(|it| zones(it.2).len() < COPIES)?;
+        Some(format!("slice {slice} of the {lane} is in fewer"))
+    }
+
+    pub(super) fn routes_where(&self, holds: impl Fn(Place, Place) -> bool) -> Vec<Route> {
         let places = self.places();
         let routes =
             places.iter().flat_map(|&from| places.iter().map(move |&to| Route { from, to }));
@@ -91,11 +107,15 @@ impl World {
 
 impl Director {
     pub async fn hold(&mut self, trial: Trial) -> Verdict {
-        if trial == Trial::TwoDeadStores && self.world.with(|world| world.stores.len() <= COPIES) {
+        let is_for_many = matches!(trial, Trial::TwoDeadStores | Trial::ReturnBesideAMissingStore);
+        if is_for_many && self.world.with(|world| world.stores.len() <= COPIES) {
             return Ok(());
         }
         self.world.with(|world| note!(world, "FAULT {trial:?}"));
         self.demand("sound stores", World::why_stores_are_unsound).await?;
+        if is_for_many || trial == Trial::CutBetweenZones {
+            self.demand("all voters are back", World::why_voters_change).await?;
+        }
         let mut seats = [0, 1, 2];
         self.random.shuffle(&mut seats);
         match trial {
@@ -106,6 +126,7 @@ impl Director {
             Trial::OneBadDisk => self.damage_files(seats[0]).await,
             Trial::TwoBadDisks => self.lose_two_disks(seats).await,
             Trial::TwoDeadStores => self.lose_two_stores().await,
+            Trial::ReturnBesideAMissingStore => self.return_beside_a_missing_store().await,
             Trial::FullDisks => Ok(()),
         }
     }
@@ -169,10 +190,19 @@ impl Director {
     }
 
     async fn cut_between_zones(&mut self, [one, other, _]: [usize; COPIES]) -> Verdict {
-        // Stores that name no zone get their shares by size alone. An added one may hold a slice's second copy in a zone.
+        self.demand("copies in three zones", World::why_copies_share_a_zone).await?;
+        // Stores that name no zone get their shares by size alone. One that holds a slice's second copy in a zone is put in none.
         let is_in_a_zone = self.world.with(|world| {
             let (has_zones, founders) = (world.shape.has_zones, world.shape.founding_stores);
-            move |place| has_zones || !matches!(place, Place::Store(store) if store >= founders)
+            let map = world.store_map();
+            move |place| {
+                let Place::Store(store) = place else { return true };
+                let has_role = |it: &Placement, store| it.role_of(StoreId(store as u16)).is_some();
+                let is_second = |it: &Placement| {
+                    store >= COPIES && has_role(it, store) && has_role(it, store - COPIES)
+                };
+                has_zones || (store < founders && !map.all_placements().any(|it| is_second(it.2)))
+            }
         });
         let is_in = |place, zone| is_in_a_zone(place) && zone_of(place) == zone;
         let is_across = |from, to| is_in(from, one) && is_in(to, other);
