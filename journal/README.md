@@ -133,6 +133,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Nodes of several threads, at a bank's load](a-banks-load.md)
 - [A stand-in for many machines](a-stand-in-for-many-machines.md)
 - [Admitting by the local queue](admitting-by-the-local-queue.md)
+- [Clients that give up](clients-that-give-up.md)
 - [Pacing logins by what they take now](pacing-logins.md)
 - [The tail of payday](payday-tail.md)
 - [Payday with 30 million accounts](payday-at-full-size.md)

@@ -80,4 +80,4 @@ The release build of `d277e0fb` ran the flood's command above, off and on in tur
 | Off | 16,800; 15,770; 15,132 | 282; 323; 699 | 10.6 (42); 10.1 (51); 10.1 (60) |
 | On | 17,046; 16,066; 16,098 | 285; 303; 300 | 10.1 (39); 10.4 (45); 10.5 (42) |
 
-The switch costs neither rate nor waits here. The modest clients sent 223 to 230 a second with it, and 243 to 246 without. That difference was not traced.
+The switch costs neither rate nor waits here, so it is deleted, with the old rule. The modest clients sent 223 to 230 a second with it, and 243 to 246 without. That difference was not traced.

@@ -26,7 +26,7 @@ Process = dict[str, Any]
 SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
 OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
-OF_NEIGHBOURS = ["login", "storm", "operator", "flood", "hog", "compete"]
+OF_NEIGHBOURS = ["login", "storm", "operator", "flood", "light", "hog", "compete"]
 ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget", "time"]
 COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
 # What must follow these actions, as a pattern and as an example. The others take only a target.
@@ -42,6 +42,7 @@ FORMS = {
     "storm": (rf"{COUNT}:{COUNT}", "2000:10"),
     "operator": (COUNT, "6"),
     "flood": (rf"{COUNT}:{COUNT}", "3000:10"),
+    "light": (rf"{COUNT}:{COUNT}", "48:10"),
 }
 
 
@@ -91,7 +92,7 @@ class Faults:
         self.victims: dict[str, list[Process]] = {}
         """By target. Roles are looked up once, before the clients start."""
         actions = {event.action for event in self.schedule}
-        if "flood" in actions:
+        if actions & {"flood", "light"}:
             neighbours.prepare_flood(trial)
         if isinstance(trial.server, Tidepool):
             self.cluster = trial.server
@@ -204,6 +205,7 @@ class Faults:
             "storm": ("", lambda: self.notes.append(storm(self.trial, int(target), int(event.argument)))),
             "operator": ("", lambda: self.notes.append(neighbours.time_operator(self.trial, int(target)))),
             "flood": ("", lambda: self.flood(int(target), int(event.argument))),
+            "light": ("", lambda: self.light(int(target), int(event.argument))),
             "hog": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed, goes_first=True)),
             "compete": ("", lambda: neighbours.hog_cores(*event.duty_cycle(), is_healed, goes_first=False)),
             "backup": ("backup complete", lambda: target == "away" or self.back_up(target != "once")),
@@ -263,6 +265,9 @@ class Faults:
 
     def flood(self, clients: int, seconds: int) -> None:
         self.notes.append(f"the flood's seconds: {neighbours.flood(self.trial, clients, seconds)}")
+
+    def light(self, clients: int, seconds: int) -> None:
+        self.notes.append(neighbours.light_load(self.trial, clients, seconds))
 
     def time_copies(self) -> None:
         """Notes how fast each store copied the middle eight tenths of what it did."""

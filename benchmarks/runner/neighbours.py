@@ -85,3 +85,10 @@ def flood(trial: Trial, clients: int, seconds: int) -> list[int]:
     """Posts payday as fast as it is answered. Returns each second's transfers."""
     command = [*workload(trial, "run"), f"--clients={clients}", f"--seconds={seconds}", "--brief-audit"]
     return [second["transfers"] for second in json.loads(processes.run(command, trial.environment()))["timeline"]]
+
+
+def light_load(trial: Trial, clients: int, seconds: int) -> str:
+    """A few clients log in beside the case's, and each posts five transfers a second to the flood's bank."""
+    flags = [f"--clients={clients}", f"--rate={5 * clients}", f"--seconds={seconds}", "--jobs=1", "--brief-audit"]
+    summary = json.loads(processes.run([*workload(trial, "run"), *flags], trial.environment()))
+    return f"light clients, ms: p50 {summary['p50_ms']}, p99 {summary['p99_ms']}, max {summary['max_ms']}"

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 927: 898 fixed, 9 refused, 7 left, 13 no bug.
+Of 928: 899 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -372,6 +372,7 @@ Of 927: 898 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A node behind a slow link fetched its routes again and again](slow-node-fetched-its-routes-again-and-again.md) | fixed |
 | promise | [A stale route walked along a whole level of inner pages](stale-route-walks-a-whole-level.md) | fixed |
 | promise | [Upkeep queued its reads of pages before those of transactions](upkeep-queued-its-reads-before-transactions.md) | fixed |
+| promise | [Transactions and logins began for clients that had hung up](work-begins-for-clients-that-have-gone.md) | fixed |
 
 ## large-transactions
 

@@ -1,9 +1,14 @@
 """`tidepool workload run`, whose clients fail over. It audits the books itself."""
 
+import base64
+import hashlib
+import hmac
 import json
+import socket
 import subprocess
 import threading
 import time
+from contextlib import ExitStack
 
 from .. import network, processes
 from ..cases import BenchmarkError
@@ -13,10 +18,36 @@ from .driver import Ladder
 
 WAITS = {"p50": "p50_ms", "p99": "p99_ms", "p99.9": "p999_ms", "max": "max_ms"}
 OTHER_WORK = ("hot_transfers", "reads", "payrolls", "totals")
-MISHAPS = ("slowest_second", "retries", "refused", "unknown", "failed", "errors")
+MISHAPS = ("slowest_second", "retries", "refused", "unknown", "given_up", "wasted", "failed", "errors")
+# A process may have too few descriptors for more.
+CLIENTS_OF_A_PROCESS = 10_000
+
+
+def split(command: list[str], count: int) -> list[list[str]]:
+    """Commands that share the run, as if each had a machine."""
+    if count == 1:
+        return [command]
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        first = f"--first-machine=127.0.0.1:{spare.getsockname()[1]}"
+    return [[*command, f"--machines={count}", f"--machine={number}", first] for number in range(count)]
+
+
+def cheap_verifier(password: str) -> str:
+    """With one round of hashing for a client, in place of 4,096. The server's work is the same."""
+    salt = b"benchmark's salt"
+    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, 1)
+    client_key, server_key = (hmac.digest(salted, name, "sha256") for name in (b"Client Key", b"Server Key"))
+    parts = (base64.b64encode(it).decode() for it in (salt, hashlib.sha256(client_key).digest(), server_key))
+    return "SCRAM-SHA-256$1:{}${}:{}".format(*parts)
 
 
 class Workload(Ladder):
+    def load(self) -> None:
+        super().load()
+        # Clients that keep logging in stand for many machines, so their hashing must not be the limit.
+        if self.case.text("give_up") and (password := self.trial.server.login.get("PGPASSWORD")):
+            self.trial.sql(f"ALTER ROLE CURRENT_USER PASSWORD '{cheap_verifier(password)}'")
+
     def command(self, clients: int, unmeasured: list[int]) -> list[str]:
         flags = {key.replace("_", "-"): self.case.text(key) for key in self.case.steps("flags")}
         flags |= {"endpoints": self.trial.variables()["endpoints"], "clients": str(clients)}
@@ -31,8 +62,11 @@ class Workload(Ladder):
         window, said, has_begun, is_warm = Window(self.trial), [], threading.Event(), threading.Event()
         environment, pipe = self.trial.environment(), subprocess.PIPE
         unmeasured = window.faults.harmed_endpoints() if self.case.text("healthy_only") else []
-        command = self.command(clients, unmeasured)
-        with processes.running(command, env=environment, stdout=pipe, stderr=pipe) as generator:
+        count = 1 if self.case.text("machines") else -(-clients // CLIENTS_OF_A_PROCESS)
+        first, *others = split(self.command(clients, unmeasured), count)
+        with ExitStack() as stack:
+            generator = stack.enter_context(processes.running(first, env=environment, stdout=pipe, stderr=pipe))
+            helpers = [stack.enter_context(processes.running(it, env=environment, stderr=pipe)) for it in others]
 
             def listen() -> None:
                 for line in generator.stderr or []:
@@ -49,7 +83,7 @@ class Workload(Ladder):
                 has_begun.wait()
             is_warm.wait()
             if generator.poll() is None:  # its connections close at the very end
-                window.hold([generator.pid], self.case.number("seconds") - 0.3)
+                window.hold([it.pid for it in (generator, *helpers)], self.case.number("seconds") - 0.3)
                 time.sleep(0.3)
             with network.undelayed():
                 printed = generator.stdout.read() if generator.stdout else ""

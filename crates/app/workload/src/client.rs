@@ -1,6 +1,7 @@
 //! One client: a connection, and what a careful application does when a request fails.
 
 use std::cell::RefCell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -23,6 +24,19 @@ use crate::{Error, RunOptions};
 const HOMESICKNESS: Duration = Duration::from_secs(3);
 /// A client does not go back to an endpoint that takes longer than this to let it in.
 const HOMECOMING_LIMIT: Duration = Duration::from_millis(250);
+/// A client that keeps its connection at a timeout still closes it after this.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// What a client does about a request that has had no answer in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum GiveUp {
+    /// Close the connection, and log in again. The timeout covers that login too
+    Close,
+    /// Send a cancel request, and keep the connection
+    Cancel,
+    /// Leave it to the server's statement_timeout
+    StatementTimeout,
+}
 
 /// What the clients of one thread share.
 pub(crate) struct Crew {
@@ -45,6 +59,10 @@ enum Outcome {
     Succeeded,
     Refused,
     Unknown,
+    /// It did not commit.
+    GivenUp,
+    /// It committed after its client had given up.
+    Late,
     Failed(Error),
 }
 
@@ -69,8 +87,12 @@ impl Client {
     }
 
     async fn open(&self, endpoint: usize) -> Result<Session, Error> {
-        let RunOptions { target, protocol, set, .. } = &self.crew.options;
-        let mut connection = Connection::open(target, &target.endpoints()[endpoint]).await?;
+        let RunOptions { target, protocol, set, give_up, timeout_seconds, .. } = &self.crew.options;
+        let limit = format!("{timeout_seconds}s");
+        let limit =
+            (*give_up == Some(GiveUp::StatementTimeout)).then_some(("statement_timeout", &*limit));
+        let mut connection =
+            Connection::open_with(target, &target.endpoints()[endpoint], limit.as_slice()).await?;
         for setting in set {
             connection.execute(&format!("SET {setting}")).await?;
         }
@@ -79,6 +101,11 @@ impl Client {
 
     /// Sends the scenario's requests from `start` to `end`.
     pub async fn serve(mut self, start: Instant, end: Instant) {
+        if self.crew.options.give_up.is_some() {
+            // Or all would time out at once, again and again.
+            let timeout = Duration::from_secs(self.crew.options.timeout_seconds.into());
+            sleep_until(start + timeout.min(end - start).mul_f64(self.random.random())).await;
+        }
         loop {
             self.try_to_go_home().await;
             let (schedule, now) = (self.crew.schedule.as_ref(), Instant::now());
@@ -128,18 +155,21 @@ impl Client {
     /// Tries until the request has an outcome, or the run has been over for a whole timeout.
     async fn perform(&mut self, work: &Work, end: Instant) -> Outcome {
         let patience = Duration::from_secs(self.crew.options.timeout_seconds.into());
-        let mut may_have_committed = false;
+        let (mut may_have_committed, give_up) = (false, self.crew.options.give_up);
         for failures in 0u32.. {
             let deadline = Instant::now() + patience;
-            let error = match timeout_at(deadline, self.attempt(work)).await {
-                Ok(Ok(())) => return Outcome::Succeeded,
-                Ok(Err(error)) => error,
-                Err(_) => Error::timed_out(),
+            let (answer, is_late) = self.attempt_until(deadline, patience, work).await;
+            let error = match answer {
+                Ok(()) => return if is_late { Outcome::Late } else { Outcome::Succeeded },
+                Err(error) => error,
             };
+            let gives_up = give_up.is_some() && (is_late || error.is_cancellation());
             let meaning = error.meaning();
             may_have_committed |= meaning == Meaning::Lost
                 && self.session.as_ref().is_some_and(|session| session.committing);
-            self.recover(meaning, deadline).await;
+            self.recover(meaning, if gives_up { Instant::now() + LONGEST_WAIT } else { deadline })
+                .await;
+            self.crew.tally().given_up += u64::from(gives_up);
 
             let too_late = Instant::now() > end + patience;
             match meaning {
@@ -147,9 +177,10 @@ impl Client {
                 Meaning::InsufficientFunds if self.crew.options.scenario == Scenario::Employer => {
                     return Outcome::Refused;
                 }
-                _ if may_have_committed && (too_late || !work.has_key()) => {
+                _ if may_have_committed && (too_late || gives_up || !work.has_key()) => {
                     return Outcome::Unknown;
                 }
+                _ if gives_up => return Outcome::GivenUp,
                 _ if too_late || !error.is_transient() => return Outcome::Failed(error),
                 _ => self.crew.tally().retries += 1,
             }
@@ -159,6 +190,36 @@ impl Client {
             }
         }
         unreachable!("the run ends first")
+    }
+
+    /// Also says whether the client has given up by then.
+    async fn attempt_until(
+        &mut self,
+        deadline: Instant,
+        patience: Duration,
+        work: &Work,
+    ) -> (Result<(), Error>, bool) {
+        let (crew, endpoint) = (self.crew.clone(), self.endpoint);
+        let key = self.session.as_ref().map(|session| session.connection.cancel_key);
+        let mut attempt = pin!(self.attempt(work));
+        let (mut until, mut is_late) = (deadline, false);
+        loop {
+            if let Ok(answer) = timeout_at(until, attempt.as_mut()).await {
+                return (answer, is_late);
+            }
+            match (crew.options.give_up, key) {
+                _ if until >= deadline + LONGEST_WAIT => break,
+                (Some(GiveUp::StatementTimeout), _) => {}
+                (Some(GiveUp::Cancel), Some(key)) => {
+                    _ = timeout(LONGEST_WAIT, key.send(&crew.options.target.endpoints()[endpoint]))
+                        .await;
+                    is_late = true;
+                }
+                _ => break,
+            }
+            until = Instant::now() + patience;
+        }
+        (Err(Error::timed_out()), true)
     }
 
     async fn attempt(&mut self, work: &Work) -> Result<(), Error> {
@@ -205,6 +266,11 @@ impl Client {
             Outcome::Unknown => {
                 tally.unknown += 1;
                 receipts.unknown(work.transfers());
+            }
+            Outcome::GivenUp => {}
+            Outcome::Late => {
+                (tally.given_up, tally.wasted) = (tally.given_up + 1, tally.wasted + 1);
+                receipts.acknowledged(work.transfers());
             }
             Outcome::Failed(error) => tally.failed(&error),
         }

@@ -34,6 +34,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 async fn dial(endpoint: &str) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(endpoint).await?;
     socket.set_nodelay(true)?;
+    // Clients that keep logging in again would use up their machine's ports, if each were kept for a minute.
+    socket.set_zero_linger()?;
     let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
     SockRef::from(&socket).set_tcp_keepalive(&probes.with_retries(PROBES))?;
     Ok(socket)
@@ -55,8 +57,24 @@ async fn connect(endpoint: &str, encrypts_loopback: bool) -> io::Result<Box<dyn 
     Ok(Box::new(socket))
 }
 
+/// A session's process id and secret.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CancelKey(i32, i32);
+
+impl CancelKey {
+    /// As libpq does, it waits for the server to hang up, so that no later statement is cancelled.
+    pub async fn send(self, endpoint: &str) -> io::Result<()> {
+        const CANCEL_REQUEST: i32 = 1234 << 16 | 5678;
+        let mut socket = TcpStream::connect(endpoint).await?;
+        let packet = [16, CANCEL_REQUEST, self.0, self.1].map(i32::to_be_bytes);
+        socket.write_all(packet.as_flattened()).await?;
+        socket.read(&mut [0]).await.map(drop)
+    }
+}
+
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
+    pub cancel_key: CancelKey,
     /// Holds the messages for the next exchange.
     pub client: Client,
 }
@@ -80,6 +98,7 @@ impl Connection {
                 [("database", target.database.as_str()), ("application_name", "tidepool workload")];
             let mut connection = Connection {
                 socket,
+                cancel_key: CancelKey::default(),
                 client: Client::start(login, &[&parameters, settings].concat())?,
             };
             connection.log_in(password.is_some()).await?;
@@ -102,6 +121,9 @@ impl Connection {
             match self.receive().await {
                 Ok(Message::ReadyForQuery(_)) => return Ok(()),
                 Ok(Message::ErrorResponse(body)) => return Err(ServerError::from(&body).into()),
+                Ok(Message::BackendKeyData(key)) => {
+                    self.cancel_key = CancelKey(key.process_id(), key.secret_key());
+                }
                 Ok(_) => {}
                 Err(error) if error.kind() == ErrorKind::Unsupported => {
                     let advice = if has_password { "" } else { "; put it in PGPASSWORD" };

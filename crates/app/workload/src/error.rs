@@ -56,6 +56,11 @@ impl Error {
         }
     }
 
+    /// By a cancel request, or by `statement_timeout`.
+    pub(crate) fn is_cancellation(&self) -> bool {
+        matches!(self, Error::Server { code, .. } if code == "57014")
+    }
+
     pub(crate) fn is_transient(&self) -> bool {
         matches!(self.meaning(), Meaning::Retry | Meaning::NotServing | Meaning::Lost)
     }

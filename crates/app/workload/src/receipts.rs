@@ -88,6 +88,12 @@ impl Receipts {
         }
     }
 
+    /// How many transfers are stored beyond the acknowledged ones.
+    pub fn surplus(&self, stored: &[Bucket]) -> u64 {
+        let count = |buckets: &[Bucket]| buckets.iter().map(|it| it.count).sum::<i128>();
+        (count(stored) - count(&self.certain)).try_into().unwrap_or(0)
+    }
+
     /// Whether `stored` is every acknowledged transfer, some unknown ones, and nothing else.
     pub fn explain(&self, stored: &[Bucket]) -> bool {
         let mut unknown = vec![Vec::new(); BUCKETS];

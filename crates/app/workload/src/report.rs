@@ -98,6 +98,10 @@ pub struct Summary {
     pub refused: u64,
     pub unknown: u64,
     pub failed: u64,
+    /// With `--give-up`, the requests that had no answer in time.
+    pub given_up: u64,
+    /// Requests that committed, but too late for their clients, or unknown to them.
+    pub wasted: u64,
     pub errors: BTreeMap<String, u64>,
     #[serde(serialize_with = "ok_or_failures")]
     pub audit: Vec<Check>,
@@ -134,6 +138,8 @@ impl Summary {
             refused: tally.refused,
             unknown: tally.unknown,
             failed: tally.failed,
+            given_up: tally.given_up,
+            wasted: tally.wasted,
             errors: tally.messages,
             audit,
             timeline,

@@ -10,7 +10,7 @@ use clap::value_parser;
 use tokio::task::JoinSet;
 
 use crate::audit::{read_books, read_transfers};
-use crate::client::{Client, Crew};
+use crate::client::{Client, Crew, GiveUp};
 use crate::connection::Connection;
 use crate::machines::{Line, Machines, share};
 use crate::receipts::Receipts;
@@ -79,6 +79,10 @@ pub struct RunOptions {
     #[arg(long, env = "TIDEPOOL_TIMEOUT_SECONDS", default_value_t = 60)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub(crate) timeout_seconds: u32,
+    /// Drop a request at that timeout, in this way, and go on with the next [default: close the
+    /// connection, and try again if that is safe]
+    #[arg(long, env = "TIDEPOOL_GIVE_UP", value_name = "HOW")]
+    pub(crate) give_up: Option<GiveUp>,
     /// Audit only the transfers, for a bank whose accounts take minutes to read
     #[arg(long, env = "TIDEPOOL_BRIEF_AUDIT")]
     brief_audit: bool,
@@ -150,7 +154,8 @@ pub fn run(
     let last = target.endpoints().len() - 1;
     let audit =
         async |connection: &mut Connection| finish(options, &bank, &receipts, connection).await;
-    let mut checks = block_on(target.persist(last, audit))?;
+    let (mut checks, unheard) = block_on(target.persist(last, audit))?;
+    total.wasted += unheard;
     checks.extend(watcher.map(|watcher| watcher.join().expect("a reader panicked")));
     Ok(Some(Summary::new(options, timeline, total, checks)))
 }
@@ -305,12 +310,13 @@ fn collect(tallies: &[Arc<Mutex<Tally>>]) -> Tally {
     sum
 }
 
+/// Returns the audit, and how many transfers are stored that no client has heard of.
 async fn finish(
     options: &RunOptions,
     bank: &Bank,
     receipts: &Receipts,
     connection: &mut Connection,
-) -> Result<Vec<Check>, Error> {
+) -> Result<(Vec<Check>, u64), Error> {
     let (mut checks, stored) = match options.brief_audit {
         true => (Vec::new(), read_transfers(&options.target).await?),
         false => read_books(connection).await?,
@@ -328,7 +334,7 @@ async fn finish(
         let half = (balance(connection, lender).await? - left) / 2;
         move_money(connection, lender, employer, half).await.ok();
     }
-    Ok(checks)
+    Ok((checks, receipts.surplus(&stored.buckets)))
 }
 
 async fn balance(connection: &mut Connection, account: i64) -> Result<i128, Error> {

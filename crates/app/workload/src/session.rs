@@ -90,7 +90,7 @@ impl fmt::Display for IdempotencyKey {
 
 /// Collects statements, and sends them in one write.
 pub(crate) struct Session {
-    connection: Connection,
+    pub connection: Connection,
     protocol: Protocol,
     prepared: Vec<&'static Statement>,
     /// The statements collected in the simple protocol.

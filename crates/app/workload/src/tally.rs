@@ -78,6 +78,9 @@ pub(crate) struct Tally {
     pub refused: u64,
     pub unknown: u64,
     pub failed: u64,
+    pub given_up: u64,
+    /// Requests that committed, but too late for their clients, or unknown to them.
+    pub wasted: u64,
     pub messages: BTreeMap<String, u64>,
 }
 
@@ -130,6 +133,8 @@ impl Tally {
         self.refused += other.refused;
         self.unknown += other.unknown;
         self.failed += other.failed;
+        self.given_up += other.given_up;
+        self.wasted += other.wasted;
         for (message, &count) in &other.messages {
             self.describe(message.clone(), count);
         }

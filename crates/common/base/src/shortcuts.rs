@@ -101,8 +101,9 @@ shortcuts! {
     /// So do those of a node whose many clients are mostly silent. At a bank's load that saves up to a quarter of its CPU. It is off
     /// because the median wait grows by two fifths or more. Turn it on where CPU or packets are paid for (journal/a-banks-load.md).
     Leisure = leisure, OFF, Live;
-    /// Admission lowers a thread's limit only if transactions wait long at that thread itself.
-    LocalQueues = local_queues, ON, Live;
+    /// Under overload, waiters that are about to give up are passed over, and a small application passes a large one. That keeps the
+    /// rate useful when clients have timeouts. It is off until someone other than its author has tried to break it (journal/clients-that-give-up.md).
+    Triage = triage, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.

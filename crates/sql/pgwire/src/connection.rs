@@ -10,10 +10,10 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidepool_base::{Footprint, await_apart, keep_warm};
+use tidepool_base::{Footprint, Shortcut, await_apart, keep_warm};
 use tidepool_session::{
-    Client, Columns, Failure, Formats, Outcome, Prepared, ReplicationCommand, ReplicationOutcome,
-    Script, Session, Status,
+    Client, Columns, Control, Failure, Formats, Outcome, Prepared, ReplicationCommand,
+    ReplicationOutcome, Script, Session, Status,
 };
 use tidepool_txn::panics::{contain, contain_future};
 use tidepool_txn::{EngineError, Interrupt};
@@ -26,7 +26,7 @@ use crate::frontend::{self, Arguments, Message, Sequel, Target};
 use crate::holder::Holder;
 use crate::server::SHUTTING_DOWN;
 use crate::socket::Input;
-use crate::turnstile::{Turnstile, wait_for_turn};
+use crate::turnstile::{EndOfWait, Turnstile, wait_for_turn};
 
 /// A transaction with more input than this stops speculating, rather than have it all kept.
 const MAX_REPLAY_BYTES: u64 = 256 << 10;
@@ -49,6 +49,8 @@ pub struct Connection<'a> {
     is_skipping: bool,
     /// The last thing sent was ReadyForQuery.
     is_ready: bool,
+    /// It has run nothing but BEGIN, and had no turn for that. So its next statement needs one.
+    lacks_turn: bool,
 }
 
 #[derive(Clone, Default)]
@@ -96,6 +98,7 @@ impl<'a> Connection<'a> {
             owes_output: false,
             is_skipping: false,
             is_ready: false,
+            lacks_turn: false,
         }
     }
 
@@ -164,12 +167,15 @@ impl<'a> Connection<'a> {
         if kind != b'X' && !only_ends_request {
             if let Some(turnstile) = self.turnstile
                 && self.is_ready
-                && self.session.holds_nothing()
-                && (to_replay.is_some() || !frontend::only_prepares(self.input.unread()))
-                && !turnstile.try_enter()
+                && (self.session.holds_nothing() || self.lacks_turn && self.is_first_statement())
+                && (to_replay.is_some() || !frontend::runs_nothing(self.input.unread()))
             {
-                let turn = wait_for_turn(turnstile, self.session.interrupt());
-                self.session.wait_in_queue(turn).await;
+                // A BEGIN can't fail, so a client could not give up on one that waited.
+                let may_defer = Shortcut::Triage.is_on();
+                self.lacks_turn = may_defer && to_replay.is_none() && self.is_lone_begin()
+                    || !turnstile.try_enter()
+                        && Box::pin(self.queue(turnstile)).await?
+                        && may_defer;
             }
             self.session.patiently(Session::vouch_for_locks).await?;
             if self.is_ready && self.session.status() == Status::Idle {
@@ -240,6 +246,29 @@ impl<'a> Connection<'a> {
             self.output.end_request();
         }
         Ok(())
+    }
+
+    fn is_lone_begin(&self) -> bool {
+        self.session.control_of(frontend::lone_statement(self.input.unread()))
+            == Some(Control::Begin)
+    }
+
+    /// Whether the request does the first work of an open transaction that lacks a turn.
+    fn is_first_statement(&self) -> bool {
+        self.session.status() == Status::InTransaction
+            && self.session.control_of(frontend::lone_statement(self.input.unread()))
+                != Some(Control::End)
+    }
+
+    /// Says whether the request goes on without a turn, only to fail.
+    async fn queue(&mut self, turnstile: &dyn Turnstile) -> Result<bool, Farewell> {
+        let (interrupt, known) = (self.session.interrupt(), self.input.unread().len());
+        let turn = wait_for_turn(turnstile, interrupt, &mut self.input, &self.output.socket);
+        let end = self.session.wait_in_queue(turn).await;
+        if self.input.unread().len() > known {
+            self.session.note_input();
+        }
+        if end == EndOfWait::HangUp { Err(None) } else { Ok(end == EndOfWait::Interrupt) }
     }
 
     /// Passes on all that was acknowledged while the session was idle, before it can say UNLISTEN.
@@ -446,6 +475,7 @@ impl<'a> Connection<'a> {
         let is_begin = |command: &str| matches!(command, "BEGIN" | "START TRANSACTION");
         if !matches!(&outcome, Outcome::Complete(tag) if is_begin(&tag.command)) {
             self.session.forget_queue();
+            self.lacks_turn = false;
         }
         match outcome {
             Outcome::Complete(tag) => self.output.complete(&tag),

@@ -40,12 +40,18 @@ pub struct Arrival {
     pub(crate) deadline: Instant,
     /// It is no part of a storm, and is not to wait behind one.
     pub goes_ahead: bool,
+    /// The same for all clients with one startup packet.
+    pub kind: u64,
 }
 
 impl Arrival {
-    /// `None` if a newer socket needs its place first.
+    /// `None` if the client hangs up first, or a newer socket needs its place.
     pub async fn wait_for<T>(&self, turn: impl Future<Output = T>) -> Option<T> {
-        self.place.keep_for(turn).await
+        tokio::select! {
+            biased;
+            turn = self.place.keep_for(turn) => turn,
+            Ok(()) = self.socket.closed() => None,
+        }
     }
 }
 
@@ -77,7 +83,8 @@ impl Server {
                 let socket = socket.detach().ok()?;
                 let is_superuser =
                     user_in(&startup_packet).is_some_and(|it| self.sessions.is_known_superuser(it));
-                let goes_ahead = place.join_kind(&startup_packet, is_superuser);
+                let kind = self.lobby.kind_of(&startup_packet);
+                let goes_ahead = place.join_kind(kind, is_superuser);
                 Some(Arrival {
                     socket,
                     input,
@@ -87,6 +94,7 @@ impl Server {
                     place,
                     deadline,
                     goes_ahead,
+                    kind,
                 })
             }
             // Health checks hang up half way.

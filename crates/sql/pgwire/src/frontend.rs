@@ -140,13 +140,40 @@ fn is_bind_and_execute(mut input: &[u8]) -> bool {
     }
 }
 
-/// Whether `input` starts with a whole Sync.
-/// Whether the input begins with a whole request that runs no statement.
-pub fn only_prepares(mut input: &[u8]) -> bool {
-    while let Ok(Some((b'P' | b'D' | b'C', length))) = header(input) {
-        input = input.get(length..).unwrap_or_default();
+/// Whether the input begins with a whole request that runs no statement. It only prepares, or is a pool's empty query.
+pub fn runs_nothing(mut input: &[u8]) -> bool {
+    let is_empty = |text: &[u8]| text.starts_with(b"\0") || text.starts_with(b"-- ping\0");
+    // The unnamed statement.
+    let mut is_empty_parsed = false;
+    while let Ok(Some((kind, length))) = header(input)
+        && let Some(message) = input.split_off(..length)
+    {
+        match (kind, &message[HEADER_BYTES..]) {
+            (b'S', _) => return true,
+            (b'Q', text) => return is_empty(text),
+            (b'P', [0, text @ ..]) => is_empty_parsed = is_empty(text),
+            (b'P' | b'D' | b'C', _) => {}
+            (b'B', [0, 0, ..]) | (b'E', [0, ..]) if is_empty_parsed => {}
+            _ => return false,
+        }
     }
-    is_sync(input)
+    false
+}
+
+/// What the request at the start of the input runs, if that is whole, and is one Execute or a simple query.
+pub fn lone_statement(input: &[u8]) -> Following<'_> {
+    let mut rest = input;
+    let mut messages = std::iter::from_fn(|| rest.split_off(..header(rest).ok()??.1));
+    match messages.find(|it| !matches!(it[0], b'P' | b'B' | b'D')) {
+        Some([b'E', ..]) if messages.next().is_some_and(is_sync) => following(input),
+        Some(query @ [b'Q', ..])
+            if input[0] == b'Q'
+                && let Ok(Message::Query(text)) = decode(query) =>
+        {
+            Following::Text(text)
+        }
+        _ => Following::Unknown,
+    }
 }
 
 /// For the input behind a statement's Execute.
@@ -169,6 +196,7 @@ pub fn following(input: &[u8]) -> Following<'_> {
     }
 }
 
+/// Whether `input` starts with a whole Sync.
 pub fn is_sync(input: &[u8]) -> bool {
     input.starts_with(b"S\0\0\0\x04")
 }

@@ -9,10 +9,11 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidepool_base::Shortcut;
 use tokio::sync::Notify;
 
 /// Beyond the limit on logins, for cancel requests and for telling clients about the limit.
@@ -24,10 +25,13 @@ const RESERVED_DESCRIPTORS: usize = 2048;
 const LEAST_SPARE_SOCKETS: usize = 16;
 /// How many of one kind may be ahead, and how many in all. The second does not bind superusers.
 const MOST_AHEAD: (usize, usize) = (4, 32);
+/// In a large storm, both may also be this part of it. So a small pool gets back all its connections at once.
+const PART_AHEAD: usize = 16;
 
 pub(crate) struct Lobby {
     max_sockets: usize,
     max_with_applicants: usize,
+    hasher: RandomState,
     occupants: Mutex<Occupants>,
 }
 
@@ -79,7 +83,12 @@ impl Lobby {
         }
         let max_sockets = max_connections.saturating_add(SPARE_SOCKETS).min(usable);
         let max_with_applicants = max_sockets.saturating_add(MOST_APPLICANTS).min(usable);
-        Arc::new(Lobby { max_sockets, max_with_applicants, occupants: Mutex::default() })
+        let (hasher, occupants) = Default::default();
+        Arc::new(Lobby { max_sockets, max_with_applicants, hasher, occupants })
+    }
+
+    pub fn kind_of(&self, startup_packet: &[u8]) -> u64 {
+        self.hasher.hash_one(startup_packet)
     }
 
     pub fn max_logins(&self) -> usize {
@@ -124,17 +133,17 @@ impl Place {
     }
 
     /// Comes once, after [`Self::apply`]. Says whether it may go ahead of those that wait. Its user is only a claim so far.
-    pub fn join_kind(&self, startup_packet: &[u8], is_superuser: bool) -> bool {
+    pub fn join_kind(&self, kind: u64, is_superuser: bool) -> bool {
         let occupants = &mut *self.lobby.occupants.lock();
         if !occupants.strangers.contains_key(&self.arrival) {
             return false;
         }
-        let kind = occupants.crowds.hasher().hash_one(startup_packet);
         occupants.kinds.insert(self.arrival, kind);
         let crowd = occupants.crowds.entry(kind).or_default();
         *crowd += 1;
-        *crowd <= MOST_AHEAD.0
-            && (is_superuser || occupants.ahead.len() < MOST_AHEAD.1)
+        let part = if Shortcut::Triage.is_on() { occupants.kinds.len() / PART_AHEAD } else { 0 };
+        *crowd <= MOST_AHEAD.0.max(part)
+            && (is_superuser || occupants.ahead.len() < MOST_AHEAD.1.max(part))
             && occupants.ahead.insert(self.arrival)
     }
 
@@ -158,8 +167,8 @@ mod tests {
 
     #[test]
     fn an_applicant_makes_way_only_when_applicants_have_no_room_either() {
-        let lobby =
-            Arc::new(Lobby { max_sockets: 2, max_with_applicants: 4, occupants: Mutex::default() });
+        let (hasher, occupants) = Default::default();
+        let lobby = Arc::new(Lobby { max_sockets: 2, max_with_applicants: 4, hasher, occupants });
         let waiting = || Vec::from_iter(lobby.occupants.lock().strangers.keys().copied());
         let applicant = || lobby.enter().inspect(Place::apply);
         let (_first, silent, _others) = (applicant(), lobby.enter(), [lobby.enter(), applicant()]);
@@ -173,9 +182,9 @@ mod tests {
     fn only_the_few_go_ahead_of_a_storm() {
         let lobby = Lobby::new(100);
         let mut places = Vec::new();
-        let mut goes_ahead = |packet: usize, is_superuser| {
+        let mut goes_ahead = |kind: usize, is_superuser| {
             places.extend(lobby.enter());
-            places.last().unwrap().join_kind(&packet.to_be_bytes(), is_superuser)
+            places.last().unwrap().join_kind(kind as u64, is_superuser)
         };
         assert_eq!((0..50).filter(|_| goes_ahead(0, true)).count(), MOST_AHEAD.0);
         assert_eq!(

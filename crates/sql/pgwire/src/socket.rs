@@ -14,7 +14,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustls::{ServerConfig, ServerConnection};
 use tidepool_base::keep_warm;
 use tidepool_types::{SqlError, sql_error};
-use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
@@ -38,11 +38,18 @@ pub struct Socket {
     pub confirmation: OnceCell<Confirmation>,
 }
 
-pub struct DetachedSocket(std::net::TcpStream, Option<Box<ServerConnection>>);
+pub struct DetachedSocket(TcpStream, Option<Box<ServerConnection>>);
 
 impl DetachedSocket {
+    /// Waits until the client has hung up, and reads nothing.
+    pub async fn closed(&self) -> io::Result<()> {
+        // The socket is not registered for urgent data, so only its end meets this interest.
+        self.0.ready(Interest::PRIORITY).await.map(drop)
+    }
+
+    /// Moves it to this thread's event loop.
     pub fn attach(self) -> io::Result<Socket> {
-        let stream = Stream::Left(TcpStream::from_std(self.0)?);
+        let stream = Stream::Left(TcpStream::from_std(self.0.into_std()?)?);
         Ok(Socket { tls: RefCell::new(self.1), ..Socket::new(stream) })
     }
 }
@@ -56,11 +63,11 @@ impl Socket {
         }
     }
 
-    /// Takes it from this thread's event loop, for another's.
+    /// Makes it fit to go to another thread.
     pub fn detach(self) -> io::Result<DetachedSocket> {
         match Arc::into_inner(self.stream).expect("it is shared only after the login").into_inner()
         {
-            Either::Left(stream) => Ok(DetachedSocket(stream.into_std()?, self.tls.into_inner())),
+            Either::Left(stream) => Ok(DetachedSocket(stream, self.tls.into_inner())),
             Either::Right(_) => Err(io::ErrorKind::Unsupported.into()),
         }
     }
@@ -347,6 +354,10 @@ impl Input {
             self.buffer = vec![0; KEPT_BUFFER_BYTES];
         }
         Ok(())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.filled < self.buffer.len()
     }
 
     pub fn poll_fill(

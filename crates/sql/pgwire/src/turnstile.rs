@@ -1,12 +1,21 @@
 //! Where a connection waits before each transaction, while its thread has more work than it can do.
 
 use std::future::poll_fn;
+use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use tidepool_txn::Interrupt;
+use tidepool_net::tcp;
+use tidepool_txn::{EngineError, Interrupt};
+use tokio::time::Instant;
 
 use crate::Holder;
+use crate::socket::{Input, Socket};
+
+/// A client that hangs up sooner after its request never meant to wait for the answer, and so has not given up on it.
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(50);
+const TERMINATE: &[u8] = b"X\0\0\0\x04";
 
 /// One connection's way past admission control.
 pub trait Turnstile {
@@ -22,19 +31,77 @@ pub trait Turnstile {
     /// Comes once, before the session's first statement.
     fn note_login(&self, _holder: Holder) {}
 
+    /// Its statement is cancelled in the queue. Unless this says that it may fail now, [`Self::poll_turn`] tells when.
+    fn give_up(&self) -> bool {
+        self.leave();
+        true
+    }
+
     /// The connection is between transactions, and in no queue.
     fn leave(&self);
 }
 
-/// An interrupt ends the wait, and is left for the statement. To fail a BEGIN here instead would let the
-/// statements that were sent behind it run outside any transaction.
-pub(crate) async fn wait_for_turn(turnstile: &dyn Turnstile, interrupt: &Interrupt) {
-    poll_fn(|context| {
-        if interrupt.watch(context.waker()).is_ok() {
-            return turnstile.poll_turn(context);
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EndOfWait {
+    Turn,
+    /// The interrupt is left for the statement. To fail a BEGIN instead would let the statements that were sent behind it run
+    /// outside any transaction.
+    Interrupt,
+    /// The client has waited for an answer, and then hung up.
+    HangUp,
+}
+
+/// Reads on meanwhile, as far as `input` has room, since only that shows a hang-up.
+pub(crate) async fn wait_for_turn(
+    turnstile: &dyn Turnstile,
+    interrupt: &Interrupt,
+    input: &mut Input,
+    socket: &Socket,
+) -> EndOfWait {
+    let (mut last_request, mut is_open) = (Instant::now(), true);
+    let end = poll_fn(|context| {
+        while is_open && input.has_room() {
+            let known = input.unread().len();
+            match input.poll_fill(socket, context) {
+                Poll::Pending => break,
+                Poll::Ready(Ok(())) if input.unread()[known..] == *TERMINATE => {}
+                Poll::Ready(Ok(())) => last_request = Instant::now(),
+                Poll::Ready(Err(end)) if waited(socket, &end, last_request) >= SHORTEST_TIMEOUT => {
+                    return Poll::Ready(EndOfWait::HangUp);
+                }
+                Poll::Ready(Err(_)) => is_open = false,
+            }
         }
-        turnstile.leave();
-        Poll::Ready(())
+        match interrupt.watch(context.waker()) {
+            Ok(()) => turnstile.poll_turn(context).map(|()| EndOfWait::Turn),
+            Err(_) => Poll::Ready(EndOfWait::Interrupt),
+        }
     })
     .await;
+    let is_terminated = interrupt.check() == Err(EngineError::Terminated);
+    match end {
+        EndOfWait::Turn => {}
+        EndOfWait::Interrupt if !is_terminated => {
+            if !turnstile.give_up() {
+                poll_fn(|context| turnstile.poll_turn(context)).await;
+            }
+        }
+        EndOfWait::Interrupt | EndOfWait::HangUp => turnstile.leave(),
+    }
+    end
+}
+
+/// The time from a client's last request to the `end` of its stream. This thread may have been late for either, so the kernel is asked.
+fn waited(socket: &Socket, end: &io::Error, last_request: Instant) -> Duration {
+    let Some(times) = socket.tcp().and_then(|it| tcp::info(&it)) else {
+        return last_request.elapsed();
+    };
+    let [since_request, since_answer, since_end] =
+        [times.tcpi_last_data_recv, times.tcpi_last_data_sent, times.tcpi_last_ack_recv]
+            .map(|millis| Duration::from_millis(millis.into()));
+    // It keeps no time for a reset. And what came last may only acknowledge the answer to an earlier request.
+    let since_end =
+        if end.kind() == io::ErrorKind::UnexpectedEof { since_end } else { Duration::ZERO };
+    let since_request = if since_request <= since_answer { since_request } else { Duration::ZERO };
+    last_request.elapsed().max(since_request).saturating_sub(since_end)
 }

@@ -62,7 +62,7 @@ pub use clock::simulated::start_simulated_clock;
 pub use cluster::{Answering, Courier, Finding, Inquiry};
 pub use gate::Failure;
 pub use login::Identity;
-pub use lookahead::Following;
+pub use lookahead::{Control, Following};
 pub use memory::Shortage;
 pub use notify::Notification;
 pub use replication::{ReplicationCommand, ReplicationOutcome, Stream};

@@ -24,6 +24,13 @@ pub enum Following<'a> {
     Text(&'a str),
 }
 
+/// What a statement does to the transaction block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    Begin,
+    End,
+}
+
 impl Parsed {
     pub fn is_commit(&self) -> bool {
         self.control == Some(TransactionStmtKind::TransStmtCommit)
@@ -46,6 +53,33 @@ impl Session {
                     text.trim_end_matches([';', ' ']).eq_ignore_ascii_case("commit")
                 }
             };
+    }
+
+    /// Of texts, it knows only those that are spelled as drivers do.
+    pub fn control_of(&self, statement: Following<'_>) -> Option<Control> {
+        use TransactionStmtKind::{
+            TransStmtBegin, TransStmtCommit, TransStmtRollback, TransStmtStart,
+        };
+        const WORDS: [(&str, Control); 4] = [
+            ("begin", Control::Begin),
+            ("start", Control::Begin),
+            ("commit", Control::End),
+            ("rollback", Control::End),
+        ];
+        match statement {
+            Following::Unknown | Following::End => None,
+            Following::Prepared(name) => match self.statements.get(name).ok()?.parsed.control? {
+                TransStmtBegin | TransStmtStart => Some(Control::Begin),
+                TransStmtCommit | TransStmtRollback => Some(Control::End),
+                _ => None,
+            },
+            Following::Text(text) => {
+                let text = text.trim_end_matches([';', ' ']);
+                let first = text.split(' ').next()?;
+                let (_, control) = WORDS.iter().find(|it| it.0.eq_ignore_ascii_case(first))?;
+                (!text.contains(';')).then_some(*control)
+            }
+        }
     }
 
     /// For a statement whose transaction has begun. Deferred triggers and held cursors run at the commit, and may read.

@@ -308,11 +308,12 @@ impl Session {
     }
 
     /// Waits for its `turn` to begin a transaction. That counts toward `statement_timeout`, until [`Self::forget_queue`].
-    pub async fn wait_in_queue(&self, turn: impl Future<Output = ()>) {
+    pub async fn wait_in_queue<T>(&self, turn: impl Future<Output = T>) -> T {
         let since = tokio::time::Instant::now();
         self.alarm.restart(self.settings.statement_timeout);
-        self.alarm.watch(std::pin::pin!(turn)).await;
+        let end = self.alarm.watch(std::pin::pin!(turn)).await;
         self.alarm.queued_for.set(since.elapsed());
+        end
     }
 
     /// Later statements have their full time.

@@ -19,11 +19,12 @@ use tokio::task::spawn_local;
 use super::Process;
 use super::courier::Calls;
 use super::event_loop::Inbox;
-use super::logins::{Conditions, LoginCost, Logins};
+use super::logins::{Conditions, Cost, Logins};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// With fewer transactions than this on average, one slow step could make a thread look busy.
 const LEAST_RUNNING: f64 = 2.0;
+const MOST_WAITING_LOGINS: usize = 16;
 /// Threads of the node, and shards of the cluster. In the first case the siblings hardly notice the coordinator's
 /// clients. In the second its roles can fill a thread.
 const ENOUGH_TO_SPARE_ONE: [(u16, usize); 2] = [(8, 12), (2, 48)];
@@ -33,7 +34,7 @@ struct Door {
     /// One for each shard.
     inboxes: Vec<Inbox>,
     logins: Logins,
-    greeting_cost: RefCell<LoginCost>,
+    greeting_cost: RefCell<Cost>,
 }
 
 pub(super) fn start(
@@ -48,9 +49,9 @@ pub(super) fn start(
         event_loop.expect("the door needs an event loop").block_on(async {
             let listener = TcpListener::from_std(listener).expect("it was a listener before");
             let (logins, greeting_cost) = Default::default();
-            Rc::new(Door { calls: Calls(process), inboxes, logins, greeting_cost })
-                .keep_accepting(listener)
-                .await
+            let door = Rc::new(Door { calls: Calls(process), inboxes, logins, greeting_cost });
+            let calling = door.logins.keep_calling(|| door.conditions());
+            tokio::join!(calling, door.clone().keep_accepting(listener));
         })
     })?;
     Ok(())
@@ -82,11 +83,7 @@ impl Door {
     async fn let_in(self: Rc<Self>, stream: TcpStream) {
         let Process { clients, hubs, shared, .. } = &*self.calls.0;
         if let Some(arrival) = self.timed(clients.greet(stream, Some(&self.calls))).await
-            && (arrival.goes_ahead
-                || arrival
-                    .wait_for(self.logins.wait_for_turn(|| self.conditions()))
-                    .await
-                    .is_some())
+            && (arrival.goes_ahead || arrival.wait_for(self.logins.wait_for_turn()).await.is_some())
         {
             let threads = hubs.iter().zip(&self.inboxes);
             let membership = shared.switch.membership();
@@ -108,7 +105,7 @@ impl Door {
             progress
         });
         let (arrival, mut cost) = (arrival.await?, self.greeting_cost.borrow_mut());
-        cost.count_login();
+        cost.count();
         cost.add(spent);
         Some(arrival)
     }
@@ -123,6 +120,7 @@ impl Door {
             share_of_regulars: busy.map(|it| it.share_of_regulars).sum::<f64>()
                 / demands.len() as f64,
             login_cost: self.greeting_cost.borrow().each() + on_threads,
+            is_backed_up: demands.iter().all(|it| it.waiting_logins > MOST_WAITING_LOGINS),
         }
     }
 }

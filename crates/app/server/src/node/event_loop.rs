@@ -142,7 +142,7 @@ async fn run(
 
     while let Some((arrival, presence)) = clients.recv().await {
         // Every step passes through the task, so it is kept small.
-        let (seat, arrival) = (admission.seat(arrival.goes_ahead), Box::new(arrival));
+        let (seat, arrival) = (admission.seat(arrival.kind, arrival.goes_ahead), Box::new(arrival));
         let serve = async move |worker: Rc<Worker>, hub: Arc<Hub>, seat: Seat| {
             let mut serving = worker.serve_arrival(*arrival, Some(&seat));
             let task = pin!(poll_fn(|context| {

@@ -3,13 +3,15 @@
 //! A login costs as much as a dozen transfers, half of that for TLS. Both its cost and the time to spare are measured
 //! when its turn comes, so nothing here outlasts a busy moment.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::time::Duration;
 
 use tidepool_base::Moment;
 use tidepool_net::now;
-use tokio::sync::Mutex;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
+
+use super::admission::{Line, Ticket};
 
 /// Of each thread's time, logins get this much however busy it is.
 const LEAST_SHARE: f64 = 0.05;
@@ -23,18 +25,20 @@ const SLACK: Duration = Duration::from_millis(10);
 const MEMORY: Duration = Duration::from_millis(100);
 /// Most drivers allow 10 s or more for a login.
 const LONGEST_DELAY: Duration = Duration::from_secs(8);
+/// The share of a client's timeout that must be left when its login begins. The same timeout may cover its first request.
+const TIME_NEEDED: f64 = 0.9;
 
-/// A login's time, on average over the last few dozen.
+/// The time of a login or the like, on average over the last few dozen.
 #[derive(Clone, Copy, Default)]
-pub(super) struct LoginCost {
+pub(super) struct Cost {
     time: Duration,
-    logins: f64,
+    count: f64,
 }
 
-impl LoginCost {
-    pub fn count_login(&mut self) {
+impl Cost {
+    pub fn count(&mut self) {
         const KEPT: f64 = 63.0 / 64.0;
-        *self = LoginCost { time: self.time.mul_f64(KEPT), logins: self.logins * KEPT + 1.0 };
+        *self = Cost { time: self.time.mul_f64(KEPT), count: self.count * KEPT + 1.0 };
     }
 
     pub fn add(&mut self, time: Duration) {
@@ -42,7 +46,7 @@ impl LoginCost {
     }
 
     pub fn each(self) -> Duration {
-        self.time.div_f64(self.logins.max(1.0))
+        self.time.div_f64(self.count.max(1.0))
     }
 }
 
@@ -52,13 +56,23 @@ pub(super) struct Conditions {
     /// Of their time, on average.
     pub share_of_regulars: f64,
     pub login_cost: Duration,
+    /// Every thread has more logins waiting than it will soon begin.
+    pub is_backed_up: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Logins {
-    /// It is fair, and so a queue.
-    line: Mutex<()>,
-    pace: Cell<Pace>,
+    line: RefCell<Line<oneshot::Sender<()>>>,
+    has_waiter: Notify,
+}
+
+/// A place in the line. If it is dropped before its turn, its client has gone.
+struct Waiter<'a>(&'a Logins, Ticket);
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.line.borrow_mut().give_up(now(), self.1);
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,19 +83,40 @@ struct Pace {
 }
 
 impl Logins {
-    pub async fn wait_for_turn(&self, conditions: impl Fn() -> Conditions) {
-        let in_turn = async {
-            let _first = self.line.lock().await;
-            let mut pace = self.pace.get();
-            let delay = pace.take_turn(now(), &conditions());
+    pub async fn wait_for_turn(&self) {
+        let (call, turn) = oneshot::channel();
+        let waiter = Waiter(self, self.line.borrow_mut().join(now(), call));
+        self.has_waiter.notify_one();
+        // Those that came together must not all run out of patience together.
+        _ = timeout(LONGEST_DELAY.mul_f64(rand::random_range(0.5..1.0)), turn).await;
+        self.line.borrow_mut().remove(waiter.1);
+    }
+
+    /// Gives the waiters their turns.
+    pub async fn keep_calling(&self, conditions: impl Fn() -> Conditions) {
+        let mut pace = Pace::default();
+        loop {
+            while self.line.borrow().first_arrival().is_none() {
+                self.has_waiter.notified().await;
+            }
+            let mut next_pace = pace;
+            let conditions = conditions();
+            // They would wait there instead, where no one notices that a client has gone.
+            if conditions.is_backed_up {
+                sleep(SLACK / 2).await;
+                continue;
+            }
+            let delay = next_pace.take_turn(now(), &conditions);
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            // One that has left the queue meanwhile leaves its turn to the next, so no debt piles up.
-            self.pace.set(pace);
-        };
-        // Those that came together must not all run out of patience together.
-        _ = timeout(LONGEST_DELAY.mul_f64(rand::random_range(0.5..1.0)), in_turn).await;
+            // If all have left meanwhile, the turn is the next one's, so no debt piles up.
+            let next = self.line.borrow_mut().call(now(), |timeout| timeout.mul_f64(TIME_NEEDED));
+            if let Some((_, call)) = next {
+                pace = next_pace;
+                _ = call.send(());
+            }
+        }
     }
 }
 
@@ -109,7 +144,7 @@ mod tests {
         let mut a_second = |share_of_regulars, micros| {
             let login_cost = Duration::from_micros(micros);
             let (conditions, end) = (
-                Conditions { threads: 2, share_of_regulars, login_cost },
+                Conditions { threads: 2, share_of_regulars, login_cost, is_backed_up: false },
                 now + Duration::from_secs(10),
             );
             let turns = std::iter::from_fn(|| {

@@ -134,8 +134,8 @@ impl Process {
         let mut numbers: Numbers = COUNTERS.iter().chain(GAUGES).zip(earlier).map(sum).collect();
         let view = self.view();
         let admissions = self.hubs.iter().map(|hub| *hub.vitals.demand.lock());
-        let (queued, queueing) = admissions.fold((0, 0), |sum, it| {
-            (sum.0 + it.queued as u64, sum.1 + it.waited.as_micros() as u64)
+        let (queued, queueing, given_up) = admissions.fold((0, 0, 0), |sum, it| {
+            (sum.0 + it.queued as u64, sum.1 + it.waited.as_micros() as u64, sum.2 + it.given_up)
         });
         let is_demoted = self.supervisor.lock().is_demoted(now());
         let prepared = *self.prepared.lock();
@@ -162,6 +162,11 @@ impl Process {
             ),
             ("queued_transactions", "Transactions that overload keeps from beginning.", queued),
             ("admission_wait_microseconds_total", "Transactions' waits to begin.", queueing),
+            (
+                "admission_given_up_total",
+                "Transactions whose clients gave up while they waited to begin.",
+                given_up,
+            ),
             ("borrowed_rounds_total", "Rounds that siblings made.", borrowed_rounds),
             ("peer_sent_bytes_total", "Bytes sent to other nodes.", sent.peer_bytes),
             ("peer_sent_frames_total", "Frames sent to other nodes.", sent.peer_frames),

@@ -93,3 +93,20 @@ fn mistakes_are_named() {
         assert!(errors.contains(complaint), "{errors}");
     }
 }
+
+#[test]
+fn the_books_are_right_however_clients_give_up() {
+    let ports = Ports::reserve();
+    for way in ["overload", "overload-cancel", "overload-statement-timeout"] {
+        // A table's lock outlasts the timeout, on a machine of any speed.
+        let case = format!(
+            "{way} accounts=1000 clients=200 seconds=4 warmup=1 at=0:light:2:2 \
+             'beside=BEGIN; LOCK fee_accounts; SELECT pg_sleep(1.5); COMMIT; SELECT pg_sleep(0.5)' hot=20"
+        );
+        let mut run = runner(&ports, &[&case]);
+        let report = succeed(run.arg("--verbose").env("TIDEPOOL_SHORTCUTS", "triage=on"));
+        for expected in ["given_up", "light clients", "Every audit passed."] {
+            assert!(report.contains(expected), "{report}");
+        }
+    }
+}

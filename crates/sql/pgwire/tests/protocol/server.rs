@@ -122,6 +122,10 @@ impl TestServer {
         self.errands.send(Box::new(drain)).unwrap();
     }
 
+    pub fn connections(&self) -> usize {
+        self.server.connections()
+    }
+
     pub fn has_panicked(&self) -> bool {
         self.ask(|_| ());
         self.has_panicked.load(Ordering::Relaxed) || self.server.panics() > self.expected_panics

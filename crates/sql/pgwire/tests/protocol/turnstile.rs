@@ -2,9 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use tidepool_pgwire::Turnstile;
-use tidepool_testbed::eventually;
+use tidepool_base::{Shortcut, Shortcuts};
+use tidepool_pgwire::{ClientOptions, Server, Turnstile};
+use tidepool_testbed::{RawClient, eventually};
 
 use crate::server::TestServer;
 
@@ -21,24 +23,34 @@ impl Turnstile for Barrier {
         !is_shut
     }
 
-    fn poll_turn(&self, _: &mut Context<'_>) -> Poll<()> {
-        Poll::Pending
+    fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()> {
+        let waker = context.waker().clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            waker.wake()
+        });
+        if self.is_shut.load(SeqCst) { Poll::Pending } else { Poll::Ready(()) }
     }
 
     fn leave(&self) {}
+}
+
+fn set_triage(is_on: bool) {
+    Shortcuts::current().with(Shortcut::Triage, is_on).set_for_process();
 }
 
 #[test]
 fn a_session_that_holds_a_lock_never_queues() {
     let server = TestServer::start();
     let (mut open, mut advisory) = (server.connect(), server.connect());
-    open.query("BEGIN").lines();
+    open.query("BEGIN; SELECT").lines();
     advisory.query("SELECT pg_advisory_lock(1)").lines();
     server.barrier.is_shut.store(true, SeqCst);
+    assert_eq!(open.query("SELECT 1").lines().pop().unwrap(), "SELECT 1");
     assert_eq!(open.query("COMMIT").lines(), ["COMMIT"]);
     assert_eq!(advisory.query("SELECT pg_advisory_unlock(1)").lines().pop().unwrap(), "SELECT 1");
-    open.query("BEGIN").send();
-    advisory.query("BEGIN").send();
+    open.query("BEGIN; SELECT").send();
+    advisory.query("BEGIN; SELECT").send();
     eventually("both queue", || server.barrier.refusals.load(SeqCst) == 2);
 }
 
@@ -78,10 +90,89 @@ fn a_timeout_in_the_queue_spares_a_begin_and_fails_what_was_sent_with_it() {
     client.query("SET statement_timeout = '1s'").lines();
     server.barrier.is_shut.store(true, SeqCst);
 
+    set_triage(false);
     assert_eq!(client.query("BEGIN").lines(), ["BEGIN"]);
     assert_eq!(client.query("INSERT INTO t VALUES (1); COMMIT").lines(), ["INSERT 0 1", "COMMIT"]);
+    set_triage(true);
+    assert_eq!(client.query("/* it waits */ BEGIN").lines(), ["BEGIN"]);
+    assert_eq!(client.query("INSERT INTO t VALUES (4); COMMIT").lines(), ["ERROR 57014"]);
+    assert_eq!(client.query("ROLLBACK").lines(), ["ROLLBACK"]);
     assert_eq!(client.query("BEGIN; INSERT INTO t VALUES (2)").lines(), ["BEGIN", "ERROR 57014"]);
     assert_eq!(client.query("COMMIT").lines(), ["ROLLBACK"]);
     client.extended("BEGIN").extended("INSERT INTO t VALUES (3)").extended("COMMIT").sync();
     assert_eq!(client.lines(), ["BEGIN", "ERROR 57014"]);
+}
+
+#[test]
+fn after_a_lone_begin_the_first_statement_queues_and_can_be_cancelled() {
+    set_triage(true);
+    let server = TestServer::start();
+    let mut client = server.connect();
+    client.parse("begin", "BEGIN").parse("rollback", "ROLLBACK").sync().exchange();
+    server.barrier.is_shut.store(true, SeqCst);
+    let spellings: [fn(&mut RawClient, &str); 3] = [
+        |client, word| _ = client.query(word),
+        |client, word| _ = client.extended(word).sync(),
+        |client, word| _ = client.bind("", word, &[]).execute("", 0).sync(),
+    ];
+    for (earlier, add) in spellings.into_iter().enumerate() {
+        for word in ["begin", "rollback", "begin"] {
+            add(&mut client, word);
+            assert_eq!(client.lines(), [word.to_uppercase()]);
+        }
+        client.query("SELECT 1").send();
+        eventually("it queues", || server.barrier.refusals.load(SeqCst) == earlier + 1);
+        client.cancel();
+        assert_eq!(client.lines(), ["ERROR 57014"]);
+        client.query("ROLLBACK").lines();
+    }
+}
+
+#[test]
+fn a_pools_empty_query_does_not_queue() {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    server.barrier.is_shut.store(true, SeqCst);
+    client.query("").exchange();
+    client.query("-- ping").exchange();
+    client.extended("").sync().exchange();
+    client.extended("").extended("SELECT 1").sync().send();
+    eventually("only that queues", || server.barrier.refusals.load(SeqCst) == 1);
+}
+
+#[test]
+fn a_request_never_begins_once_its_client_has_waited_and_hung_up() {
+    let server = TestServer::start();
+    let mut observer = server.connect();
+    observer.query("CREATE TABLE t (id int PRIMARY KEY)").lines();
+    let [mut silent, mut polite, mut hasty] = [(); 3].map(|()| server.connect());
+    let wait_for_sessions = |count| eventually("they have gone", || server.connections() == count);
+    server.barrier.is_shut.store(true, SeqCst);
+    // It never meant to wait for the answer.
+    hasty.query("INSERT INTO t VALUES (1)").message(b'X', &[]).send();
+    drop(hasty);
+    silent.query("INSERT INTO t VALUES (2)").send();
+    polite.query("INSERT INTO t VALUES (3)").send();
+    eventually("all queue", || server.barrier.refusals.load(SeqCst) == 3);
+    assert!(silent.is_silent_for(Duration::from_millis(200)));
+    polite.message(b'X', &[]).send();
+    drop((silent, polite));
+    wait_for_sessions(2);
+    server.barrier.is_shut.store(false, SeqCst);
+    wait_for_sessions(1);
+    assert_eq!(observer.query("TABLE t").lines(), ["(1)", "SELECT 1"]);
+}
+
+#[tokio::test]
+async fn a_login_stops_waiting_for_its_turn_when_its_client_hangs_up() {
+    let server = Server::new(&ClientOptions::default()).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = RawClient::open(listener.local_addr().unwrap().port());
+    client.packet(b"\0\x03\0\0user\0anyone\0\0").send();
+    let arrival = server.greet(listener.accept().await.unwrap().0, None).await.unwrap();
+    let wait = |millis| arrival.wait_for(tokio::time::sleep(Duration::from_millis(millis)));
+    client.bytes(b"early").send();
+    assert!(wait(50).await.is_some());
+    drop(client);
+    assert!(wait(30_000).await.is_none());
 }

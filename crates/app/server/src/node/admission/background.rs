@@ -69,6 +69,10 @@ impl Background {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
+    pub fn waiting_logins(&self) -> usize {
+        self.queues[Task::Login as usize].len()
+    }
+
     pub fn join(&mut self, sharer: Rc<Sharer>, waker: Waker) {
         sharer.turn.set(Turn::Awaited);
         let queue = &mut self.queues[sharer.task() as usize];

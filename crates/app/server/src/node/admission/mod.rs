@@ -5,6 +5,8 @@
 
 mod background;
 mod jams;
+mod leavers;
+mod line;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -18,7 +20,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tidepool_base::{Moment, Shortcut, TransactionId, keep_warm};
+use tidepool_base::{Moment, TransactionId, keep_warm};
 use tidepool_net::now;
 use tidepool_pgwire::{Holder, Turnstile};
 use tidepool_txn::Interrupt;
@@ -26,9 +28,10 @@ use tidepool_txn::Interrupt;
 use self::background::{Background, Sharer, Turn};
 use self::jams::Jams;
 pub(super) use self::jams::{LONG_WAIT, LongWaits};
+pub(super) use self::line::{Line, Ticket};
 use self::queue::{Client, Queue, Strain};
 use super::hub::Hub;
-use super::logins::LoginCost;
+use super::logins::Cost;
 
 /// Once clients have had this much of a round, new transactions wait for the next.
 const LONG_ROUND: Duration = Duration::from_millis(2);
@@ -51,10 +54,13 @@ pub(super) struct Demand {
     /// How many transactions wait to begin, and how long all have waited together.
     pub queued: usize,
     pub waited: Duration,
+    /// How many have left the queue before their turn.
+    pub given_up: u64,
     pub running: f64,
     /// Of the thread's time, without their background work.
     pub share_of_regulars: f64,
     pub login_cost: Duration,
+    pub waiting_logins: usize,
 }
 
 pub(super) struct Admission {
@@ -76,7 +82,7 @@ struct State {
     lately: Lately,
     last_review: (Moment, Duration),
     background: Background,
-    login_cost: LoginCost,
+    login_cost: Cost,
 }
 
 /// What clients have had since the thread last slept, or did its shard's work. A *step* is one poll of a client.
@@ -118,9 +124,9 @@ impl Admission {
     }
 
     /// For a new connection, which is in the background until it has logged in.
-    pub fn seat(self: &Rc<Self>, goes_ahead: bool) -> Seat {
-        self.state.borrow_mut().login_cost.count_login();
-        let (client, holder) = Default::default();
+    pub fn seat(self: &Rc<Self>, application: u64, goes_ahead: bool) -> Seat {
+        self.state.borrow_mut().login_cost.count();
+        let (client, holder) = (Rc::new(Client::of(application)), Cell::default());
         let sharer = Rc::new(Sharer { goes_ahead, ..Sharer::default() });
         Seat {
             admission: self.clone(),
@@ -154,8 +160,7 @@ impl Admission {
             return;
         }
         let strain = state.lately.review(elapsed, asleep - state.last_review.1);
-        state.queue.waiting_steps =
-            Shortcut::LocalQueues.is_on().then(|| state.lately.waiting_steps());
+        state.queue.waiting_steps = state.lately.waiting_steps();
         state.last_review = (now, asleep);
         state.background.review();
         let long_waits = self.hub.core.lock().long_waits(now);
@@ -164,9 +169,11 @@ impl Admission {
         *vitals.demand.lock() = Demand {
             queued: state.queue.waiting(),
             waited: state.queue.waited,
+            given_up: state.queue.given_up,
             running: state.queue.usually_running(),
             share_of_regulars: state.lately.for_regulars.div_duration_f64(state.lately.elapsed),
             login_cost: state.login_cost.each(),
+            waiting_logins: state.background.waiting_logins(),
         };
     }
 }
@@ -217,8 +224,9 @@ impl Seat {
                 return Poll::Pending;
             }
             let is_login = is_background && self.sharer.interrupt.get().is_none();
+            let has_given_up = self.client.has_given_up.get();
             let progress = task.as_mut().poll(context);
-            self.end_step(is_background, is_login);
+            self.end_step(is_background, is_login, has_given_up);
             keep_warm(&*self.client);
             keep_warm(&*self.sharer);
             progress
@@ -247,7 +255,7 @@ impl Seat {
         true
     }
 
-    fn end_step(&self, is_background: bool, is_login: bool) {
+    fn end_step(&self, is_background: bool, is_login: bool, has_given_up: bool) {
         let Admission { hub, state } = &*self.admission;
         let state = &mut *state.borrow_mut();
         let took = now() - state.now;
@@ -260,6 +268,10 @@ impl Seat {
             .update(|worked| if has_answered { Duration::ZERO } else { worked + took });
         if std::mem::take(&mut state.ended_long_wait) {
             state.queue.note_long_wait(&self.client);
+        }
+        // It has a share of its own, and is no reason to let fewer in.
+        if has_given_up && !is_background {
+            return state.queue.leavers.cost.add(took);
         }
         let State { round, lately, now, .. } = state;
         if !is_background {
@@ -311,6 +323,13 @@ impl Turnstile for Seat {
 
     fn note_login(&self, holder: Holder) {
         self.holder.set(Some(self.admission.hub.vitals.holders.add(holder)));
+    }
+
+    fn give_up(&self) -> bool {
+        let state = &mut *self.admission.state.borrow_mut();
+        state.queue.give_up(state.now, &self.client);
+        self.worked.set(Duration::ZERO);
+        !self.client.is_queued()
     }
 
     fn leave(&self) {

@@ -1,13 +1,15 @@
 //! Who may begin a transaction now, and whose turn is next. `README.md` has the reasoning.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use tidepool_base::Moment;
+use tidepool_base::{Moment, Shortcut};
 
+use super::leavers::Leavers;
+use super::line::{Line, Ticket};
 use super::window::{Place, Window};
 
 /// A saturated thread lets in as many transactions as it ends in this time. Fewer would make thinner batches.
@@ -31,6 +33,10 @@ const LEAST_SUSPECTS: f64 = 3.0;
 const MODEST_HEADROOM: f64 = 4.0;
 /// A connection is taken not to use a jammed row after this many times the usual run without a long wait.
 const RUNS_TO_CLEAR: f64 = 4.0;
+/// An application is *small* while another has so many times its waiters.
+const LARGER: usize = 8;
+/// A transaction begins only with so many times the usual stay left of a timeout, and at least this share of it.
+const TIME_NEEDED: (f64, f64) = (3.0, 0.2);
 
 /// Seconds of credit. A connection spends them while it waits or works, and earns them twice as fast while idle.
 const MOST_CREDIT: f64 = 2.0;
@@ -62,26 +68,40 @@ struct Lane {
     appetite: Appetite,
     /// Whether its transactions may well join the queue of a jammed row.
     is_suspect: bool,
+    is_of_small_application: bool,
 }
 
-const LANES: [Lane; 6] = [
-    Lane { appetite: Appetite::Modest, is_suspect: false },
-    Lane { appetite: Appetite::Modest, is_suspect: true },
-    Lane { appetite: Appetite::Unproven, is_suspect: false },
-    Lane { appetite: Appetite::Unproven, is_suspect: true },
-    Lane { appetite: Appetite::Greedy, is_suspect: false },
-    Lane { appetite: Appetite::Greedy, is_suspect: true },
-];
+const LANES: usize = 12;
+
+impl Lane {
+    fn numbered(number: usize) -> Lane {
+        Lane {
+            appetite: [Appetite::Modest, Appetite::Unproven, Appetite::Greedy][number / 4],
+            is_suspect: number & 2 != 0,
+            is_of_small_application: number & 1 != 0,
+        }
+    }
+
+    fn number(self) -> usize {
+        4 * self.appetite as usize
+            + 2 * usize::from(self.is_suspect)
+            + usize::from(self.is_of_small_application)
+    }
+}
 
 /// What the queue knows of a connection.
 #[derive(Default)]
 pub(super) struct Client {
+    /// The same for all that logged in with one user, database and `application_name`.
+    application: u64,
     state: Cell<State>,
     pub waker: Cell<Option<Waker>>,
     /// Its credit as of some moment, from its first transaction on.
     credit: Cell<Option<(f64, Moment)>>,
     /// Its transactions since one waited long for a row.
     run: Cell<u32>,
+    /// On its last transaction.
+    pub has_given_up: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -90,7 +110,10 @@ enum State {
     Outside,
     Queued {
         lane: usize,
+        ticket: Ticket,
     },
+    /// It has given up, and waits to be told so.
+    Leaving,
     Inside {
         place: Place,
         as_suspect: Option<(Appetite, Place)>,
@@ -98,8 +121,12 @@ enum State {
 }
 
 impl Client {
+    pub fn of(application: u64) -> Client {
+        Client { application, ..Client::default() }
+    }
+
     pub fn is_queued(&self) -> bool {
-        matches!(self.state.get(), State::Queued { .. })
+        matches!(self.state.get(), State::Queued { .. } | State::Leaving)
     }
 
     pub fn is_outside(&self) -> bool {
@@ -127,8 +154,11 @@ impl Client {
 }
 
 pub(super) struct Queue {
-    /// Each waiter with its arrival, for each of `LANES`.
-    lanes: [VecDeque<(Rc<Client>, Moment)>; LANES.len()],
+    lanes: [Line<Rc<Client>>; LANES],
+    /// How many wait, of each application that has waiters. And the one that has most, as of its last arrival.
+    applications: BTreeMap<u64, usize>,
+    largest_application: u64,
+    pub leavers: Leavers<Rc<Client>>,
     last_lane: usize,
     waiting: usize,
     all: Window,
@@ -148,14 +178,18 @@ pub(super) struct Queue {
     has_modest_until: Moment,
     /// Of all waiters together.
     pub waited: Duration,
+    pub given_up: u64,
     /// How many steps of the running transactions wait behind others, at an average moment.
-    pub waiting_steps: Option<f64>,
+    pub waiting_steps: f64,
 }
 
 impl Default for Queue {
     fn default() -> Queue {
         Queue {
             lanes: Default::default(),
+            applications: BTreeMap::new(),
+            largest_application: 0,
+            leavers: Leavers::default(),
             last_lane: 0,
             waiting: 0,
             all: Window::new(BURST),
@@ -169,7 +203,8 @@ impl Default for Queue {
             modest_share: 0.0,
             has_modest_until: Moment::ZERO,
             waited: Duration::ZERO,
-            waiting_steps: None,
+            given_up: 0,
+            waiting_steps: 0.0,
         }
     }
 }
@@ -185,9 +220,11 @@ impl Queue {
 
     /// Lets the client in, or queues it. If the `round_is_long`, it waits at least for the next [`Queue::admit`].
     pub fn arrive(&mut self, now: Moment, client: &Rc<Client>, round_is_long: bool) {
+        client.has_given_up.set(false);
         let run = client.run.replace(client.run.get().saturating_add(1));
         let is_suspect = f64::from(run) <= RUNS_TO_CLEAR * self.usual_run;
-        let lane = Lane { appetite: client.end_pause(now), is_suspect };
+        let appetite = client.end_pause(now);
+        let lane = Lane { appetite, is_suspect, is_of_small_application: false };
         let is_modest = lane.appetite == Appetite::Modest;
         self.modest_share += (f64::from(is_modest) - self.modest_share) / 100.0;
         if is_modest {
@@ -196,22 +233,43 @@ impl Queue {
         if self.waiting == 0 && !round_is_long && self.has_room() && !self.is_held(lane) {
             return self.let_in(client, lane);
         }
-        let lane = LANES.iter().position(|it| *it == lane).expect("all lanes are listed");
-        client.state.set(State::Queued { lane });
-        self.lanes[lane].push_back((client.clone(), now));
-        self.waiting += 1;
+        let is_of_small_application = self.count_in(client) && Shortcut::Triage.is_on();
+        let lane = Lane { is_of_small_application, ..lane }.number();
+        let ticket = self.lanes[lane].join(now, client.clone());
+        client.state.set(State::Queued { lane, ticket });
         if !round_is_long {
             self.admit(now);
         }
     }
 
+    /// Says whether the new waiter's application is small.
+    fn count_in(&mut self, client: &Client) -> bool {
+        let most = self.applications.get(&self.largest_application).copied().unwrap_or(0);
+        let own = self.applications.entry(client.application).or_default();
+        (*own, self.waiting) = (*own + 1, self.waiting + 1);
+        if *own > most {
+            self.largest_application = client.application;
+        }
+        *own * LARGER <= most
+    }
+
+    fn count_out(&mut self, now: Moment, client: &Client, ticket: Ticket) {
+        let own = self.applications.get_mut(&client.application).expect("it was counted");
+        (*own, self.waiting) = (*own - 1, self.waiting - 1);
+        if *own == 0 {
+            self.applications.remove(&client.application);
+        }
+        self.waited += now - ticket.arrival;
+        client.spend_credit(now, f64::INFINITY);
+    }
+
     pub fn leave(&mut self, now: Moment, client: &Rc<Client>) {
         match client.state.take() {
-            State::Outside => return,
-            State::Queued { lane } => {
-                let place = self.lanes[lane].iter().position(|it| Rc::ptr_eq(&it.0, client));
-                self.lanes[lane].remove(place.expect("it is in its lane"));
-                self.waiting -= 1;
+            State::Outside | State::Leaving => return,
+            State::Queued { lane, ticket } => {
+                self.lanes[lane].give_up(now, ticket);
+                self.count_out(now, client, ticket);
+                self.given_up += 1;
             }
             State::Inside { place, as_suspect } => {
                 self.all.leave(place);
@@ -224,6 +282,24 @@ impl Queue {
         client.spend_credit(now, MOST_COST_OF_A_TRANSACTION);
     }
 
+    /// For a waiter that keeps its connection. It may stay queued until it can be told.
+    pub fn give_up(&mut self, now: Moment, client: &Rc<Client>) {
+        self.leave(now, client);
+        if Shortcut::Triage.is_on() {
+            client.has_given_up.set(true);
+            client.state.set(State::Leaving);
+            self.leavers.join(now, client.clone());
+            self.release_leavers();
+        }
+    }
+
+    fn release_leavers(&mut self) {
+        while let Some(client) = self.leavers.release() {
+            client.state.set(State::Outside);
+            client.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
     pub fn note_long_wait(&mut self, client: &Client) {
         self.usual_run += (f64::from(client.run.take()) - self.usual_run) / 4.0;
     }
@@ -232,16 +308,24 @@ impl Queue {
     pub fn admit(&mut self, now: Moment) {
         while self.waiting > 0 && self.has_room() {
             let is_open = |&lane: &usize| {
-                let first = self.lanes[lane].front();
-                first.is_some_and(|it| !self.is_held(LANES[lane]) || now - it.1 >= LONGEST_HOLD)
+                let first = self.lanes[lane].first_arrival();
+                first.is_some_and(|it| {
+                    !self.is_held(Lane::numbered(lane)) || now - it >= LONGEST_HOLD
+                })
             };
-            let mut in_turn = (1..=LANES.len()).map(|step| (self.last_lane + step) % LANES.len());
+            let mut in_turn = (1..=LANES).map(|step| (self.last_lane + step) % LANES);
             let Some(lane) = in_turn.find(is_open) else { return };
-            let (client, arrival) = self.lanes[lane].pop_front().expect("it has a first");
-            (self.last_lane, self.waiting) = (lane, self.waiting - 1);
-            self.waited += now - arrival;
-            client.spend_credit(now, f64::INFINITY);
-            self.let_in(&client, LANES[lane]);
+            let stay = self.usually_running / self.begun_a_second.max(1.0);
+            let needs = |timeout: Duration| {
+                Duration::from_secs_f64(TIME_NEEDED.0 * stay).max(timeout.mul_f64(TIME_NEEDED.1))
+            };
+            let (is_held, line) = (self.is_held(Lane::numbered(lane)), &mut self.lanes[lane]);
+            // A lane that is held opens for its first alone.
+            let next = if is_held { line.call_first() } else { line.call(now, needs) };
+            let (ticket, client) = next.expect("it has a first");
+            self.last_lane = lane;
+            self.count_out(now, &client, ticket);
+            self.let_in(&client, Lane::numbered(lane));
             client.waker.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -282,6 +366,8 @@ impl Queue {
         self.suspects.note_review();
         self.modest_suspects.note_review();
         self.admit(now);
+        self.leavers.earn(now, elapsed, self.waiting > 0 && strain != Strain::Light);
+        self.release_leavers();
     }
 
     fn follow_strain(&mut self, now: Moment, strain: Strain) {
@@ -295,14 +381,11 @@ impl Queue {
         let enough = (self.begun_a_second * residence.as_secs_f64()).max(LEAST_LIMIT);
         // The limit moves by a share of the thread's own queue. Transactions that wait for others take none of its
         // time, so to hold those back would only cut its rate, and steps that grew with them would make it swing.
-        let (excess, scale) = match self.waiting_steps {
-            Some(steps) => (running.min(HELD_UP_FOR_A_STEP * steps - enough), limit.min(enough)),
-            None => (running, limit),
-        };
+        let excess = running.min(HELD_UP_FOR_A_STEP * self.waiting_steps - enough);
         self.all.limit = enough.max(match strain {
             Strain::Saturated => limit.min(running) - 0.05 * excess,
             _ if self.has_room() => (limit + 1.0).min(BURST.max(2.0 * running)),
-            Strain::Busy => limit + 0.03 * scale + 0.5,
+            Strain::Busy => limit + 0.03 * limit.min(enough) + 0.5,
             Strain::Light => limit * 1.5,
         });
     }

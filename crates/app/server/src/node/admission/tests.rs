@@ -3,11 +3,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
+use tidepool_base::{Incarnation, Moment, Shortcut, Shortcuts, TransactionId, TreeId};
 use tidepool_txn::RowKey;
 
 use super::Lately;
 use super::jams::{Jams, LONG_WAIT, LongWaits};
+use super::leavers::Leavers;
 use super::queue::{Client, LONGEST_HOLD, Queue, Strain};
 use super::window::COUNTED_REVIEWS;
 
@@ -22,6 +23,12 @@ struct Thread {
 impl Thread {
     fn tick(&mut self, strain: Strain, is_jammed: bool) {
         self.now += TICK;
+        self.review(strain, is_jammed);
+    }
+
+    /// All that run wait for the thread itself.
+    fn review(&mut self, strain: Strain, is_jammed: bool) {
+        self.queue.waiting_steps = f64::INFINITY;
         self.queue.review(self.now, TICK, strain, is_jammed);
     }
 
@@ -205,7 +212,7 @@ fn threads_that_share_hot_rows_keep_them_busy_and_their_queues_short() {
             }
             let is_jammed = jams.review(now, long_waits, thread.queue.usually_running());
             let strain = if *working > 30 { Strain::Saturated } else { Strain::Busy };
-            thread.queue.review(now, TICK, strain, is_jammed);
+            thread.review(strain, is_jammed);
         }
     }
     waits.sort();
@@ -262,7 +269,7 @@ fn use_of_a_thread(round_trip: Duration, step: Duration, shards_work: Duration) 
         let elapsed = thread.now - last_review;
         if elapsed >= TICK {
             let strain = lately.review(elapsed, std::mem::take(&mut asleep));
-            thread.queue.waiting_steps = Some(lately.waiting_steps());
+            thread.queue.waiting_steps = lately.waiting_steps();
             thread.queue.review(thread.now, elapsed, strain, false);
             last_review = thread.now;
         }
@@ -282,4 +289,70 @@ fn a_thread_is_kept_full_at_long_round_trips_and_its_own_queue_short() {
             assert!(used > 0.95 && is_short, "{round_trip:?}, {times:?}: {used:.2}, {stay:?}");
         }
     }
+}
+
+/// A thread ends 1,000 transactions a second, in order. 5,000 connections give up after a second, and ask again once they are
+/// told. Beside them, 20 of another application never give up. Gives the rate in time for the first, and the second's longest wait.
+fn overload(has_triage: bool) -> (usize, Duration) {
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let _switch = Shortcuts::current().with(Shortcut::Triage, has_triage).set_for_thread();
+    let from = Moment::ZERO + Duration::from_secs(5);
+    let mut thread = Thread::default();
+    let clients = Vec::from_iter((0..5_020).map(|it| Rc::new(Client::of(it / 5_000))));
+    let (mut times, mut running) = (vec![(Moment::ZERO, false); clients.len()], VecDeque::new());
+    let (mut in_time, mut longest_wait) = (0, Duration::ZERO);
+    for tick in 0..3_000 {
+        let now = thread.now;
+        for (number, (client, (asked, has_begun))) in clients.iter().zip(&mut times).enumerate() {
+            let (is_light, waited) = (number >= 5_000, now - *asked);
+            if client.is_outside() {
+                if tick >= number % 200 && (!is_light || tick % 40 == number % 40) {
+                    thread.arrive(client);
+                    (*asked, *has_begun) = (now, false);
+                }
+            } else if client.is_queued() {
+                if !is_light && waited >= TIMEOUT && !client.has_given_up.get() {
+                    thread.queue.give_up(now, client);
+                }
+            } else if !std::mem::replace(has_begun, true) {
+                running.push_back(number);
+            }
+        }
+        for number in running.drain(..running.len().min(5)) {
+            let waited = now - times[number].0;
+            thread.queue.leave(now, &clients[number]);
+            in_time += usize::from(now >= from && waited <= TIMEOUT);
+            longest_wait = longest_wait.max(waited * u32::from(number >= 5_000 && now >= from));
+        }
+        thread.tick(Strain::Saturated, false);
+    }
+    (in_time / 10, longest_wait)
+}
+
+#[test]
+fn at_five_times_the_capacity_the_rate_stays_useful_and_a_small_application_quick() {
+    let (rate, longest_wait) = overload(true);
+    assert!(rate > 900 && longest_wait < Duration::from_millis(100), "{rate}, {longest_wait:?}");
+    let (rate, _) = overload(false);
+    assert!(rate < 500, "in order of arrival, {rate} were in time, so this tests nothing");
+}
+
+#[test]
+fn errors_for_those_who_gave_up_take_little_of_a_thread_until_they_are_late() {
+    let (mut leavers, mut now) = (Leavers::default(), Moment::ZERO);
+    let cost = Duration::from_micros(100);
+    (0..100_000).for_each(|_| leavers.join(now, ()));
+    let mut share_of_a_second = |is_thread_wanted| {
+        let mut spent = Duration::ZERO;
+        for _ in 0..200 {
+            now += TICK;
+            leavers.earn(now, TICK, is_thread_wanted);
+            while leavers.release().is_some() {
+                leavers.cost.add(cost);
+                spent += cost;
+            }
+        }
+        (spent.as_secs_f64() * 20.0).round() / 20.0
+    };
+    assert_eq!([true, true, false].map(&mut share_of_a_second), [0.05, 0.5, 1.0]);
 }
