@@ -55,8 +55,8 @@ pub(crate) enum Task {
     StartOver,
     /// `Timestamp`
     Snapshot,
-    /// `Option<Verifier>`, of a role that may log in and monitor.
-    Verifier(String),
+    /// `Option<Verifier>`, of a role that may monitor, and log in from that address, with TLS or without.
+    Verifier(String, std::net::IpAddr, bool),
     /// `Result<Vec<Option<Row>>, Refusal>`, for the first keys. The change feed holds the snapshot.
     ReadRows(Vec<RowKey>, Timestamp),
     /// `Result<bool, Refusal>`
@@ -304,8 +304,13 @@ impl Operator {
     }
 
     /// Of the password of a superuser or a member of `pg_monitor`, if it may log in with that.
-    pub async fn console_verifier(&self, user: &str) -> Result<Option<Verifier>, ServerError> {
-        self.ask_any(Task::Verifier(user.to_owned())).await
+    pub async fn console_verifier(
+        &self,
+        user: &str,
+        caller: crate::HttpCaller,
+    ) -> Result<Option<Verifier>, ServerError> {
+        self.ask_any(Task::Verifier(user.to_owned(), caller.address.ip(), caller.is_encrypted))
+            .await
     }
 
     pub async fn mark(&self) -> Result<Mark, ServerError> {

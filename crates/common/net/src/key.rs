@@ -32,6 +32,16 @@ pub enum SecretError {
     EncryptsData(String),
 }
 
+pub fn read_private_file(path: &Path) -> Result<Vec<u8>, SecretError> {
+    let unreadable = |source| SecretError::Unreadable { path: path.to_owned(), source };
+    let mode = fs::metadata(path).map_err(unreadable)?.permissions().mode() & 0o777;
+    let text = fs::read(path).map_err(unreadable)?;
+    if mode & EXPOSING_PERMISSIONS != 0 {
+        return Err(SecretError::Exposed(path.display().to_string(), mode));
+    }
+    Ok(text)
+}
+
 impl Key {
     pub const MIN_BYTES: usize = 32;
 
@@ -49,12 +59,7 @@ impl Key {
     }
 
     pub(crate) fn read(path: &Path) -> Result<Key, SecretError> {
-        let unreadable = |source| SecretError::Unreadable { path: path.to_owned(), source };
-        let mode = fs::metadata(path).map_err(unreadable)?.permissions().mode() & 0o777;
-        let text = fs::read(path).map_err(unreadable)?;
-        if mode & EXPOSING_PERMISSIONS != 0 {
-            return Err(SecretError::Exposed(path.display().to_string(), mode));
-        }
+        let text = read_private_file(path)?;
         let length = text.trim_ascii().len();
         Key::new(&text).ok_or_else(|| SecretError::TooShort { path: path.to_owned(), length })
     }

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ObjectId, Verifier};
 
+/// The setting of the first role that is the whole cluster's, and no session's.
+pub const LOGIN_RULES: &str = "tidepool.login_rules";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Role {
     pub id: ObjectId,

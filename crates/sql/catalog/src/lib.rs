@@ -68,7 +68,7 @@ mod verifier;
 mod virtual_table;
 mod weight;
 
-pub use access::{Access, DefaultGrants, Grantable, Privileges, Role};
+pub use access::{Access, DefaultGrants, Grantable, LOGIN_RULES, Privileges, Role};
 pub use annotations::{FunctionAnnotations, ReplicaIdentity, TableAnnotations};
 pub use cache::{CatalogCache, NodeCatalog, RowKeys, Spawner};
 pub use collation::{Collation, DefinedCollation};

@@ -383,6 +383,11 @@ impl Catalog {
         self.reaches(role, group, false)
     }
 
+    pub fn login_rules(&self) -> Option<&str> {
+        let settings = &self.role(ObjectId::FIRST_ROLE)?.settings;
+        settings.iter().find(|it| it.0 == crate::LOGIN_RULES).map(|it| &*it.1)
+    }
+
     /// Whether `role` has the privileges of `group` as it is.
     pub fn acts_as(&self, role: ObjectId, group: ObjectId) -> bool {
         self.is_superuser(role) || group == ObjectId::EVERYONE || self.reaches(role, group, true)

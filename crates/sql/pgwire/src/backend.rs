@@ -39,6 +39,7 @@ pub enum Signal {
 #[repr(u32)]
 pub enum Authentication {
     Done = 0,
+    Cleartext = 3,
     Mechanisms = 10,
     Challenge = 11,
     Proof = 12,

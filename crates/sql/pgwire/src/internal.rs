@@ -1,14 +1,17 @@
 //! SQL that the node runs for an operator, who has shown the cluster's secret and needs no login.
 
 use std::cell::RefCell;
+use std::net::IpAddr;
 use std::rc::Rc;
 
 use tidepool_catalog::{DATABASE, ObjectId, Role, Verifier};
+use tidepool_logins::Applicant;
 use tidepool_query::{OutputColumn, Pending};
 use tidepool_session::{Client, Formats, Identity, Session};
 use tidepool_types::{Context, Result, Value};
 
 use crate::Worker;
+use crate::demands::Demand;
 use crate::server::random_bytes;
 
 /// What a database sets for its applications must not bind an operator's tool.
@@ -21,21 +24,28 @@ const SETTINGS: [(&str, &str); 5] = [
 ];
 
 impl Worker {
-    /// `None` unless the role may log in with a password alone, and may watch what all others do.
-    pub async fn verifier_of(&self, user: &str) -> Result<Option<Verifier>> {
-        if self
-            .server
-            .options
-            .client_certificate
-            .is_some_and(|it| it != crate::ClientCertificates::OrPassword)
-        {
-            return Ok(None);
-        }
+    /// `None` unless the role may log in to the first database from there with its stored password alone, and may
+    /// watch what all others do.
+    pub async fn verifier_of(
+        &self,
+        user: &str,
+        address: IpAddr,
+        is_encrypted: bool,
+    ) -> Result<Option<Verifier>> {
         let confirmation = self.confirmation();
-        let role = self.sessions.role_for_login(user).await?.filter(|role| role.can_login);
+        let catalog = self.sessions.catalog_for_login().await?;
         confirmation.wait().await?;
+        let database = catalog.database(ObjectId::FIRST_DATABASE).map_or(DATABASE, |it| &it.name);
+        let demand = self.server.demand_of(
+            &catalog,
+            Applicant { user, database, address, is_encrypted },
+            false,
+        );
+        let role = catalog
+            .role_named(user)
+            .filter(|role| role.can_login && demand == Ok(Demand::Password));
         let role = role.filter(|role| self.sessions.may_monitor(role));
-        Ok(role.and_then(|role| self.server.verifier_of(&role)))
+        Ok(role.and_then(|role| self.server.verifier_of(role)))
     }
 
     /// Runs one statement as the first role, rolls it back, and returns the texts in its rows that

@@ -7,6 +7,7 @@ mod backend;
 mod confirmation;
 mod congestion;
 mod connection;
+mod demands;
 mod door;
 mod encryption;
 mod frontend;

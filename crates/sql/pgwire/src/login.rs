@@ -5,17 +5,19 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::{MAX_NAME_BYTES, VerifierParts};
+use tidepool_logins::{Applicant, DirectoryError, Ldap};
 use tidepool_session::{Identity, Session};
 use tidepool_types::{Result, SqlError, SqlState, bail, checked_utf8, sql_error};
 
+use crate::Worker;
 use crate::backend::{Authentication, Output, lost};
+use crate::demands::Demand;
 use crate::door::read_packet;
 use crate::frontend::Reader;
 use crate::scram::{self, Challenge};
 use crate::server::random_bytes;
 use crate::socket::Input;
 use crate::tls::Offer;
-use crate::{ClientCertificates, Worker};
 
 /// It differs from 3.0 only in its longer cancel keys.
 const VERSION_3_2: u32 = 3 << 16 | 2;
@@ -107,28 +109,37 @@ impl Login<'_> {
         let Some(first_verifier) = server.first_verifier.lock().clone() else {
             bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
         };
-        let role = sessions.role_for_login(&user).await?;
+        let database = if database.is_empty() { &user } else { &database };
+        let (address, is_encrypted) = (self.address.ip(), self.output.socket.is_encrypted());
+        let applicant = Applicant { user: &user, database, address, is_encrypted };
         let is_certified = self.output.socket.certified_name().is_some_and(|name| name == user);
-        let needs_password = match server.options.client_certificate.unwrap_or_default() {
-            ClientCertificates::OrPassword => !is_certified,
-            _ if !is_certified => bail!(
-                INVALID_AUTHORIZATION_SPECIFICATION,
-                "connection requires a valid client certificate for user \"{user}\""
-            ),
-            rule => rule == ClientCertificates::AndPassword,
+        let look = async || {
+            let catalog = sessions.catalog_for_login().await?;
+            let demand = server.demand_of(&catalog, applicant, is_certified)?;
+            Ok::<_, SqlError>((catalog.role_named(&user).cloned(), demand))
         };
-        if needs_password {
-            let verifier = role.as_ref().and_then(|role| server.verifier_of(role)?.parts());
-            let decoy = || scram::decoy(&user, first_verifier.as_bytes());
-            self.authenticate(&user, verifier.unwrap_or_else(decoy)).await?;
+        let (role, demand) = look().await?;
+        match &demand {
+            Demand::Nothing => {}
+            Demand::Password => {
+                let verifier = role.as_ref().and_then(|role| server.verifier_of(role)?.parts());
+                let decoy = || scram::decoy(&user, first_verifier.as_bytes());
+                self.authenticate(&user, verifier.unwrap_or_else(decoy)).await?;
+            }
+            Demand::Directory(ldap) => self.ask_directory(&user, ldap).await?,
         }
         // The client chose how long that took, and the role may have been locked out meanwhile.
+        let (role_now, demand_now) = look().await?;
+        if demand_now != demand {
+            bail!(CANNOT_CONNECT_NOW, "the login rules have just changed");
+        }
         let is_same = |now: &Arc<tidepool_catalog::Role>| {
-            let has_password =
-                |then| !needs_password || server.verifier_of(now) == server.verifier_of(then);
+            let has_password = |then| {
+                demand != Demand::Password || server.verifier_of(now) == server.verifier_of(then)
+            };
             role.as_ref().is_some_and(|then| then.id == now.id && has_password(then))
         };
-        let Some(role) = sessions.role_for_login(&user).await?.filter(is_same) else {
+        let Some(role) = role_now.filter(is_same) else {
             bail!(INVALID_AUTHORIZATION_SPECIFICATION, "role \"{user}\" does not exist");
         };
         if !role.can_login {
@@ -137,7 +148,6 @@ impl Login<'_> {
                 "role \"{user}\" is not permitted to log in"
             );
         }
-        let database = if database.is_empty() { &user } else { &database };
         let database = sessions.database_for_login(database, &role).await?;
         let cancel_secret = &random_bytes::<32>()[..if version == VERSION_3_2 { 32 } else { 4 }];
         let identity = Identity {
@@ -169,16 +179,47 @@ impl Login<'_> {
         let challenge = Challenge::new(verifier, mechanism, message, binding, &nonce)?;
         let last = self.ask(Authentication::Challenge, &challenge.message).await?;
         let proof = challenge.check(checked_utf8(&last)?)?;
-        let (throttle, now) = (&self.worker.server.throttle, std::time::Instant::now());
-        let pause = throttle.judge(now, self.address.ip(), user, proof.is_some());
-        if !pause.is_zero() {
-            tokio::time::sleep(pause).await;
-        }
+        self.delay_a_guesser(user, proof.is_some()).await;
         let Some(proof) = proof else {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
         };
         self.output.authentication(Authentication::Proof, proof.as_bytes());
         Ok(())
+    }
+
+    /// Only the log says what the directory answered.
+    async fn ask_directory(&mut self, user: &str, ldap: &Ldap) -> Result<()> {
+        let Some(directory) = self.worker.server.directory.lock().clone() else {
+            bail!(CANNOT_CONNECT_NOW, "this node has no --ldap-ca, and so can't ask the directory");
+        };
+        let answer = self.ask(Authentication::Cleartext, "").await?;
+        // An error would quote the bytes that are no UTF-8.
+        let password = Reader(&answer).string().unwrap_or_default();
+        let verdict = directory.check(ldap, user, password).await;
+        if let Err(cause) = &verdict {
+            tracing::warn!(?user, cause = ?cause.to_string(), "the directory admitted no login");
+        }
+        if let Err(DirectoryError::Unavailable(_)) = verdict {
+            bail!(
+                CANNOT_CONNECT_NOW,
+                "the directory could not check the password of user \"{user}\""
+            );
+        }
+        self.delay_a_guesser(user, verdict.is_ok()).await;
+        verdict.map_err(|_| {
+            sql_error!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "LDAP authentication failed for user \"{user}\""
+            )
+        })
+    }
+
+    async fn delay_a_guesser(&self, user: &str, is_right: bool) {
+        let (throttle, now) = (&self.worker.server.throttle, std::time::Instant::now());
+        let pause = throttle.judge(now, self.address.ip(), user, is_right);
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
     }
 
     async fn ask(&mut self, step: Authentication, question: &str) -> Result<Vec<u8>> {

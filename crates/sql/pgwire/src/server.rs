@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use ring::rand::{SystemRandom, generate};
 use tidepool_catalog::{NodeCatalog, ObjectId, Role, Verifier, VirtualSource};
+use tidepool_logins::Directory;
 use tidepool_session::{NodeSessions, Session, ThreadSessions};
 use tidepool_txn::panics::{Critical, Panic, contain_future};
 use tidepool_txn::{Engine, EngineError};
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::backend::Output;
 use crate::confirmation::Confirmation;
 use crate::connection::Connection;
+use crate::demands::{ParsedRules, read_directory};
 use crate::door::{Arrival, too_slow};
 use crate::internal::first_role;
 use crate::keepalive::Watch;
@@ -56,6 +58,15 @@ pub struct ClientOptions {
     #[arg(long, value_name = "RULE", env = "TIDEPOOL_CLIENT_CERTIFICATE")]
     #[arg(requires = "tls_client_ca")]
     pub client_certificate: Option<ClientCertificates>,
+    /// The authorities for the certificates of the servers that `ldap` login rules name, in PEM
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_LDAP_CA")]
+    pub ldap_ca: Option<PathBuf>,
+    /// A file with the password of those rules' `ldapbinddn`, with mode 0600 or 0640
+    #[arg(long, value_name = "FILE", env = "TIDEPOOL_LDAP_PASSWORD_FILE", requires = "ldap_ca")]
+    pub ldap_password_file: Option<PathBuf>,
+    /// Let superusers log in by loopback as if there were no login rules, to mend rules that keep them out
+    #[arg(long, env = "TIDEPOOL_ADMIT_LOCAL_SUPERUSERS")]
+    pub admit_local_superusers: bool,
     /// The most clients that may be logged in to this node; the last three places are for superusers
     #[arg(long, value_name = "N", env = "TIDEPOOL_MAX_CONNECTIONS")]
     #[arg(default_value_t = Self::default().max_connections)]
@@ -115,6 +126,9 @@ impl Default for ClientOptions {
             tls_client_ca: None,
             tls_client_crl: None,
             client_certificate: None,
+            ldap_ca: None,
+            ldap_password_file: None,
+            admit_local_superusers: false,
             max_connections: 10_000,
             input_memory_mib: 1024,
             login_timeout_seconds: 60,
@@ -132,6 +146,8 @@ pub enum SetupError {
     Authorities(#[from] rustls::server::VerifierBuilderError),
     #[error("{} has a list of revoked certificates that is damaged, or not of version 2 (OpenSSL needs `crlnumber` for that): {cause}", path.display())]
     Revocations { path: PathBuf, cause: String },
+    #[error(transparent)]
+    Password(#[from] tidepool_net::SecretError),
     #[error("could not make a TLS certificate: {0}")]
     SelfSigned(#[from] rcgen::Error),
 }
@@ -139,6 +155,8 @@ pub enum SetupError {
 pub struct Server {
     pub(crate) options: ClientOptions,
     pub(crate) tls: Arc<Tls>,
+    pub(crate) rules: ParsedRules,
+    pub(crate) directory: Mutex<Option<Arc<Directory>>>,
     has_reload_failed: AtomicBool,
     pub(crate) sessions: Arc<NodeSessions>,
     pub(crate) first_verifier: Mutex<Option<String>>,
@@ -153,10 +171,15 @@ pub struct Server {
 
 impl Server {
     pub fn new(options: &ClientOptions) -> Result<Arc<Server>, SetupError> {
+        if options.admit_local_superusers {
+            tracing::warn!("superusers on loopback are exempt from the login rules");
+        }
         let lobby = Lobby::new(options.max_connections);
         Ok(Arc::new(Server {
             options: options.clone(),
             tls: Tls::new(options)?,
+            rules: ParsedRules::default(),
+            directory: Mutex::new(read_directory(options)?),
             has_reload_failed: AtomicBool::new(false),
             throttle: Throttle::default(),
             sessions: NodeSessions::new(options.max_connections.min(lobby.max_logins())),
@@ -195,7 +218,15 @@ impl Server {
 
     /// Reads the certificates again, for new connections. What can't be used is logged, and stays as it was.
     pub fn reload(&self) {
-        self.has_reload_failed.store(!self.tls.reload(&self.options), Ordering::Relaxed);
+        let directory = read_directory(&self.options).map(|it| *self.directory.lock() = it);
+        if let Err(error) = &directory {
+            tracing::error!(%error, "kept the earlier files for the directory");
+        }
+        let is_whole = self.tls.reload(&self.options) && directory.is_ok();
+        self.has_reload_failed.store(!is_whole, Ordering::Relaxed);
+        if is_whole {
+            tracing::info!("read the certificates again");
+        }
     }
 
     pub fn has_reload_failed(&self) -> bool {

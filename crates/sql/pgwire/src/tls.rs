@@ -71,9 +71,6 @@ impl Tls {
             verifier.unwrap_or_else(|_| earlier.verifier.clone()),
         );
         *self.0.lock() = offer.expect("the same versions of TLS were offered before");
-        if is_whole {
-            tracing::info!("read the certificates again");
-        }
         is_whole
     }
 

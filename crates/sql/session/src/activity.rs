@@ -107,6 +107,9 @@ impl Activity {
         {
             shown.query.replace_range(start + offset + "password".len().., " ...");
         }
+        if let Some(start) = tidepool_logins::mentions_bind_password(&shown.query) {
+            shown.query.replace_range(start.., "...");
+        }
         shown
     }
 

@@ -23,6 +23,7 @@ impl ThreadSessions {
         views.extend(crate::views::declare());
         views.extend(tidepool_feed::views(&engine));
         views.push(crate::monitoring::statements_view(node.clone(), courier.clone()));
+        views.push(crate::settings::login_rules_view());
         views.push(crate::two_phase::prepared_view(engine.clone()));
         let statistics = Arc::<statistics::Table>::default();
         node.statistics.lock().push(statistics.clone());

@@ -195,7 +195,7 @@ pub(crate) struct Scopes {
 
 impl ThreadSessions {
     /// A node without a lease may have missed DDL, and so can neither admit a login nor turn one down.
-    async fn catalog_for_login(&self) -> Result<Arc<Catalog>> {
+    pub async fn catalog_for_login(&self) -> Result<Arc<Catalog>> {
         let engine = self.catalog.engine();
         tidepool_txn::despite_lapse(&**engine, || engine.vouch(None)).await?;
         despite_recovery(async || self.catalog.current().await).await

@@ -200,6 +200,7 @@ impl Session {
         match node {
             NodeEnum::AlterDatabaseSetStmt(alter) => return self.alter_database(alter).await,
             NodeEnum::AlterRoleSetStmt(alter) => return self.alter_role(alter).await,
+            NodeEnum::AlterSystemStmt(alter) => return self.alter_system(alter).await,
             _ => {}
         }
         let (is_alone, mut notices) =

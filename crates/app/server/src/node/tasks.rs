@@ -55,8 +55,9 @@ pub(super) async fn perform(
         Task::Scan(tree, range) => reply_in_time(link, tasks.scan(tree, range)).await,
         Task::LastKey(tree, range) => reply(link, tasks.last_key(tree, range).await).await,
         Task::Snapshot => reply(link, async { Ok(tasks.begin()?.snapshot().await?) }.await).await,
-        Task::Verifier(user) => {
-            reply(link, worker.verifier_of(&user).await.map_err(Into::into)).await
+        Task::Verifier(user, address, is_encrypted) => {
+            reply(link, worker.verifier_of(&user, address, is_encrypted).await.map_err(Into::into))
+                .await
         }
         Task::Mark => reply(link, tasks.mark().await).await,
         Task::Shipped(shipped) => {

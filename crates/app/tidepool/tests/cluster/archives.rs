@@ -430,7 +430,9 @@ fn a_backup_and_a_console_that_list_only_the_first_stores_find_new_nodes() {
     }
     stop(backup);
     assert_eq!(files(archive.path()).len(), 1);
-    let login = console.console_verifier("tidepool");
+    let caller =
+        tidepool_server::HttpCaller { address: ([127, 0, 0, 1], 1).into(), is_encrypted: true };
+    let login = console.console_verifier("tidepool", caller);
     assert!(tokio::runtime::Runtime::new().unwrap().block_on(login).unwrap().is_some());
 }
 

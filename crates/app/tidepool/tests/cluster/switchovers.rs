@@ -179,6 +179,26 @@ fn banks(uses_bucket: bool) -> Pair {
 }
 
 #[test]
+fn login_rules_reach_the_other_site_and_come_back() {
+    let pair = Pair::small();
+    let set = |site, user| {
+        let rules = format!("host all {user} all reject\nhost all all all md5");
+        pair.run(site, &format!("ALTER SYSTEM SET tidepool.login_rules = '{rules}'"));
+        [rules]
+    };
+    let first = set(0, "ann");
+    let _tools = pair.tools();
+    pair.await_answer(1, "SHOW tidepool.login_rules", &first);
+    assert_eq!(pair.refusal(1, "ALTER SYSTEM RESET ALL"), "25006");
+    pair.switch_to(1);
+    pair.await_answer(0, "SHOW tidepool.login_rules", &set(1, "bob"));
+    for site in &pair.sites {
+        let refusal = fail(site.command("psql").args(["-XU", "bob", "-c", ""]));
+        assert!(refusal.contains("a login rule rejects"), "{refusal}");
+    }
+}
+
+#[test]
 fn the_runbook_goes_there_and_back_through_a_bucket() {
     let pair = banks(true);
     let _tools = pair.tools();

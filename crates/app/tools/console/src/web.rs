@@ -110,15 +110,15 @@ async fn log_in_by_password(
     let (user, password, client) = (field("user"), field("password"), caller.address);
     let _turn = console.login_turn.lock().await;
     let pause = tokio::time::sleep(LOGIN_PAUSE);
-    let (reason, complaint) = match console.operator.console_verifier(&user).await {
+    let (reason, complaint) = match console.operator.console_verifier(&user, caller).await {
         Ok(Some(verifier)) if verifier.accepts(&password) => {
             let holder = login::Holder::new(&console.secret, &user, &verifier.0);
             tracing::info!(?user, %client, "console login");
             return admit(caller, &login::token_for(&console.secret, LOGIN_LIFE, &holder));
         }
         Ok(_) => (
-            "a wrong user or password, or no pg_monitor".to_owned(),
-            "The user or the password is wrong, or the user is not in pg_monitor.",
+            "a wrong user or password, no pg_monitor, or a login rule".to_owned(),
+            "The user or the password is wrong, the user is not in pg_monitor, or the login rules want more.",
         ),
         Err(error) => (error.to_string(), "No node could check the password."),
     };
@@ -139,7 +139,7 @@ async fn require_login(
     let holder = cookies.and_then(|cookies| cookies.split(';').find_map(read));
     let Some(holder) = holder.filter(|_| is_private(caller)) else { return login_page(caller, "") };
     if let Some(holder) = holder {
-        let asking = console.operator.console_verifier(&holder.user);
+        let asking = console.operator.console_verifier(&holder.user, caller);
         match tokio::time::timeout(ROLE_PATIENCE, asking).await {
             Ok(Ok(now)) => {
                 if !now.is_some_and(|it| holder.still_has(&console.secret, &it.0)) {

@@ -328,23 +328,33 @@ pub(super) async fn add_last_values(
     Ok(rows)
 }
 
-fn roles(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
-    for role in catalog.roles() {
+fn roles(viewer: &Viewer, rows: &mut Rows) {
+    for role in viewer.catalog.roles() {
         row!(rows, oid: role.id, rolname: &role.name, rolsuper: role.superuser, rolinherit: role.inherits);
         fill!(rows, rolcreaterole: role.can_create_roles, rolcreatedb: role.can_create_databases, rolcanlogin: role.can_login);
         fill!(rows, rolreplication: role.can_replicate, rolbypassrls: role.bypasses_row_security, rolpassword: "********");
         fill!(rows, rolconnlimit: role.connection_limit.map_or(-1, i64::from), rolvaliduntil: role.valid_until.map(Value::TimestampTz));
         // `pg_authid` lacks it.
         if rows.columns.iter().any(|it| it.name == "rolconfig") {
-            fill!(rows, rolconfig: own_settings(role));
+            fill!(rows, rolconfig: own_settings(viewer, role));
         }
     }
 }
 
 /// Those that hold in every database. Null if there are none.
-fn own_settings(role: &crate::Role) -> Option<Value> {
-    let all = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
-    (!role.settings.is_empty()).then(|| array(all))
+fn own_settings(viewer: &Viewer, role: &crate::Role) -> Option<Value> {
+    let all =
+        Vec::from_iter(shown_settings(viewer, role).map(|(name, value)| format!("{name}={value}")));
+    (!all.is_empty()).then(|| array(all))
+}
+
+fn shown_settings<'a>(
+    viewer: &Viewer,
+    role: &'a crate::Role,
+) -> impl Iterator<Item = &'a (String, String)> {
+    role.settings.iter().filter(|it| {
+        it.0 != crate::LOGIN_RULES || viewer.catalog.present().is_superuser(viewer.role)
+    })
 }
 
 fn secret_roles(viewer: &Viewer, rows: &mut Rows) {
@@ -355,11 +365,11 @@ fn secret_roles(viewer: &Viewer, rows: &mut Rows) {
     }
 }
 
-fn users(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
-    for role in catalog.roles().filter(|role| role.can_login) {
+fn users(viewer: &Viewer, rows: &mut Rows) {
+    for role in viewer.catalog.roles().filter(|role| role.can_login) {
         row!(rows, usename: &role.name, usesysid: role.id, usecreatedb: role.can_create_databases, usesuper: role.superuser);
         fill!(rows, userepl: role.can_replicate, usebypassrls: role.bypasses_row_security, passwd: "********");
-        fill!(rows, valuntil: role.valid_until.map(Value::TimestampTz), useconfig: own_settings(role));
+        fill!(rows, valuntil: role.valid_until.map(Value::TimestampTz), useconfig: own_settings(viewer, role));
     }
 }
 
@@ -447,14 +457,13 @@ fn databases(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     }
 }
 
-fn starting_settings(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+fn starting_settings(viewer @ Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
     let mut all = std::collections::BTreeMap::<_, Vec<_>>::new();
     let mut add = |database, role, name, value| {
         all.entry((database, role)).or_default().push(format!("{name}={value}"))
     };
     for role in catalog.roles() {
-        role.settings
-            .iter()
+        shown_settings(viewer, role)
             .for_each(|(name, value)| add(ObjectId::default(), role.id, name, value));
     }
     for database in catalog.databases() {

@@ -49,5 +49,6 @@ fn has_mention(text: &str) -> bool {
         authority.rsplit_once('@').is_some_and(|(user, _)| user.contains(':'))
     };
     text.as_bytes().windows(WORD.len()).any(|it| it.eq_ignore_ascii_case(WORD))
+        || tidepool_logins::mentions_bind_password(text).is_some()
         || text.split("://").skip(1).any(has_credentials)
 }

@@ -1,11 +1,11 @@
 //! The settings that new sessions start with: ALTER DATABASE and ALTER ROLE ... SET.
 
-use tidepool_catalog::{Database, ObjectId, Role};
+use tidepool_catalog::{Database, LOGIN_RULES, ObjectId, Role};
 use tidepool_query::Host;
 use tidepool_query::ast::{self, RoleSpecType, VariableSetKind};
 use tidepool_types::{Result, SqlError, bail, sql_error};
 
-use super::definitions;
+use super::{definitions, login_rules};
 use crate::audit::Classes;
 use crate::shared::despite_recovery;
 use crate::{Outcome, Session, Severity};
@@ -23,7 +23,7 @@ impl Session {
                 catalog.database(catalog.own_database()).into_iter().flat_map(|it| &it.settings);
             settings.filter(move |it| it.0 == role).map(|it| (&it.1, &it.2))
         };
-        let own = login.settings.iter().map(|it| (&it.0, &it.1));
+        let own = login.settings.iter().filter(|it| it.0 != LOGIN_RULES).map(|it| (&it.0, &it.1));
         let is_vouched = |database, name: &str| {
             login.superuser
                 || login.vouched_settings.iter().any(|it| it.0 == database && it.1 == name)
@@ -102,6 +102,13 @@ impl Session {
             self.vouch_for(id, Some(database), alter.setstmt.as_ref()).await?;
             return Ok(Outcome::done("ALTER ROLE"));
         }
+        if let Some(set) = alter
+            .setstmt
+            .as_ref()
+            .filter(|it| id == ObjectId::FIRST_ROLE && login_rules::is_named(&it.name))
+        {
+            return self.set_login_rules(set).await.map(|()| Outcome::done("ALTER ROLE"));
+        }
         let catalog = self.catalog.close_definition(self.transaction(), id).await?;
         let Some(role) = catalog.role(id) else {
             return Err(SqlError::unsupported("ALTER ROLE ALL without IN DATABASE"));
@@ -169,7 +176,9 @@ impl Session {
         };
         may_set(&set.name)?;
         match set.kind() {
-            VariableSetKind::VarResetAll => values.retain(|it| may_set(&it.0).is_err()),
+            VariableSetKind::VarResetAll => {
+                values.retain(|it| it.0 == LOGIN_RULES || may_set(&it.0).is_err())
+            }
             VariableSetKind::VarSetMulti => {
                 return Err(SqlError::unsupported(format_args!("SET {} here", set.name)));
             }

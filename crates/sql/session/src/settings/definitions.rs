@@ -295,7 +295,12 @@ pub(crate) fn find(name: &str) -> Result<Option<&'static Definition>> {
     if is_custom && !name.split('.').all(is_identifier) {
         tidepool_types::bail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"");
     }
-    if !is_custom {
+    if super::login_rules::is_named(name) {
+        bail!(
+            CANT_CHANGE_RUNTIME_PARAM,
+            "parameter \"{name}\" is the whole cluster's, and takes only ALTER SYSTEM and SHOW"
+        );
+    } else if !is_custom {
         // PostgreSQL's other settings.
         if include_str!("missing.txt").split_whitespace().any(|it| it.eq_ignore_ascii_case(name)) {
             return Err(SqlError::unsupported(format_args!("the setting {name}")));

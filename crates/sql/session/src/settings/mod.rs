@@ -3,7 +3,10 @@
 mod changes;
 mod defaults;
 pub(crate) mod definitions;
+mod login_rules;
 mod statements;
+
+pub(crate) use login_rules::login_rules_view;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;

@@ -84,6 +84,8 @@ impl Session {
             for name in definitions::in_order().map(|it| it.name) {
                 rows.push(vec![name.into(), self.setting(name)?.1.into(), "".into()]);
             }
+        } else if super::login_rules::is_named(name) {
+            rows.push(vec![self.login_rules().await?.into()]);
         } else {
             rows.push(vec![self.setting(name)?.1.into()]);
         }
@@ -96,7 +98,7 @@ impl Session {
     }
 }
 
-fn constant(node: &ast::Node) -> Result<String> {
+pub(super) fn constant(node: &ast::Node) -> Result<String> {
     match &node.node {
         Some(NodeEnum::AConst(ast::AConst { val: Some(value), .. })) => match value {
             Val::Ival(number) => Ok(number.ival.to_string()),
