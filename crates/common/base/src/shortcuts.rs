@@ -88,6 +88,9 @@ shortcuts! {
     EarlyTimestamps = early_timestamps, ON, Live;
     /// An evicted leaf leaves an outline, and takes blind writes without being read.
     HollowPages = hollow_pages, ON, Live;
+    /// Such a leaf takes deltas until it is full, and the stores join them. That spares reads and images where history outgrows the caches.
+    /// It is off until someone other than its author has tried to break it. See `journal/steady-state.md`.
+    FoldedDeltas = folded_deltas, OFF, Live;
     /// A busy tail is split before its rows come.
     SplitTails = split_tails, ON, Live;
     /// A shard grants shared locks itself, under its copy of the page.
@@ -126,6 +129,9 @@ shortcuts! {
     PatientTails = patient_tails, ON, Live;
     /// A recovery opens before it has read the lost pages, and keeps the outlines.
     LazyReplay = lazy_replay, ON, Live;
+    /// It also opens while some trees lack their newest writes, and only those trees wait. A death during a load then stops no other table
+    /// for seconds. It is off until someone other than its author has tried to break it. See `journal/loads-on-slow-links.md`.
+    LateInstalls = late_installs, OFF, Live;
     /// Pages are listed for their new homes after an epoch has opened, and a demotion waits for the slow node.
     OpenListing = open_listing, ON, Live;
     /// Of stores: one that was written off returns though a peer is dead, and a spare takes a dead voter's place at once. That spares an operator's

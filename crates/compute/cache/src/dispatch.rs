@@ -5,7 +5,7 @@
 //! home, and the home passes it to the owner or loads the page. An owner that finds the key past
 //! the page's fence starts it again at the right neighbour.
 
-use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId, planted};
+use tidepool_base::{Incarnation, KeyRange, PageId, TransactionId, TreeId, mark, planted};
 use tidepool_btree::{Inner, Link, Page, Position, ROOT};
 use tidepool_protocol::Premise;
 
@@ -217,6 +217,12 @@ impl PageCache {
             }
             None => match self.pool.revive(&mut self.site, &operation) {
                 Some(index) => self.execute(index, operation),
+                None if let Some(position) = operation.action.position()
+                    && let Some(link) = self.pool.outlines.step_right(id, position) =>
+                {
+                    mark!(operation_steps_past_outline);
+                    self.step(operation, Next::Right { level: 0, link })
+                }
                 None => {
                     if let Some(operation) = self.site.search_unless_sure(operation) {
                         self.loads.load(&mut self.site, &mut self.pool, operation)

@@ -9,6 +9,8 @@ use crate::site::Site;
 
 /// Bounds the pause that one call of `evict` can cause.
 const MAX_EVICTION_STEPS: usize = 512;
+/// More than one transaction's lock and install come to.
+const BUSY_USES: u8 = 4;
 
 impl Pool {
     /// Takes charge of a page that comes with locks and unsaved changes.
@@ -33,21 +35,31 @@ impl Pool {
         let routes = route_bytes.min(site.config.cache_bytes / 4);
         let budget = site.config.cache_bytes - routes;
         let steps = MAX_EVICTION_STEPS.min(self.owned.len() + self.copies.len());
+        self.outlines.shrink(site.config.cache_bytes);
         for _ in 0..steps {
             if self.memory_bytes() <= budget {
                 return;
             }
-            self.hand = (self.hand + 1) % (self.owned.len() + self.copies.len());
+            self.hand += 1;
+            if self.hand >= self.owned.len() + self.copies.len() {
+                let busy_bytes = std::mem::take(&mut self.busy_bytes);
+                self.outlines.review_share(site.config.cache_bytes, routes, busy_bytes);
+                self.hand = 0;
+            }
             let index = self.hand;
             if let Some(index) = index.checked_sub(self.owned.len()) {
                 let (&id, copy) = self.copies.get_index(index).expect("the hand is in range");
-                if !copy.take_use() {
-                    self.remove_copy(id);
+                match copy.take_use() {
+                    true => self.busy_bytes += copy.page.memory_bytes(),
+                    false => self.remove_copy(id),
                 }
                 continue;
             }
             let owned = &mut self.owned[index];
             if owned.uses > 1 || owned.is_in_use() {
+                if owned.uses >= BUSY_USES && owned.hollow.is_none() {
+                    self.busy_bytes += owned.memory_bytes();
+                }
                 owned.uses -= u8::from(owned.uses > 1);
                 continue;
             }

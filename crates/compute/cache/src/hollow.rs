@@ -16,7 +16,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use tidepool_base::storage::{PageVersion, StoredPage};
 use tidepool_base::{Change, Key, KeyRange, PageId, Shortcut, Timestamp, mark, planted};
-use tidepool_btree::{Body, KeyFilter, Leaf, Page};
+use tidepool_btree::{Body, KeyFilter, Leaf, Link, Page, Position};
 use tidepool_protocol::Premise;
 
 use crate::config::Config;
@@ -30,6 +30,10 @@ use crate::site::Site;
 
 /// A page that has this much in loose versions is busy enough to be cached whole.
 const MAX_LOOSE_BYTES: usize = 8 << 10;
+/// The stores join small deltas, so a hollow page may have this many times the usual number.
+const FOLDED_PER_DELTA: u32 = 16;
+/// About as much memory as a few pages have.
+const MAX_DROPPED_PER_STEP: usize = 256;
 
 /// What is kept of a leaf when it is evicted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +76,8 @@ struct Outline {
     row_bytes: u32,
     traces: Traces,
     keys: Option<Box<KeyFilter>>,
+    /// It comes of a hollow page, so the hand passes over it once.
+    has_served: bool,
 }
 
 impl Outline {
@@ -94,6 +100,10 @@ pub struct Outlines {
     hand: usize,
     /// It drops those that have another home now (`epoch.rs`).
     pub sweep: Sweep,
+    /// Whether one has spared a read since the clock's hand last came round.
+    has_served: bool,
+    /// What they may take beyond a third of the cache.
+    bonus_bytes: usize,
 }
 
 impl Outlines {
@@ -110,6 +120,13 @@ impl Outlines {
         self.by_page.get(&id).map(|it| &it.range).filter(|it| it.contains(key)).cloned()
     }
 
+    /// As [`Page::step_right`]. After a split, each shard's stale route would otherwise cost a read.
+    pub fn step_right(&self, id: PageId, position: Position<'_>) -> Option<Link> {
+        let Outline { range, right, .. } = self.by_page.get(&id)?;
+        let start = range.end.as_ref().filter(|end| position.reaches(end))?.clone();
+        Some(Link { start, page: (*right)? })
+    }
+
     pub fn begin_sweep(&mut self) {
         self.sweep = Sweep::of(self.by_page.len());
     }
@@ -123,18 +140,39 @@ impl Outlines {
         }
     }
 
+    /// For each turn of the clock. An outline spares a read for a twentieth of a page's memory. So while they are in use, they
+    /// take the room of pages that are read only once. They leave the `busy_bytes` of other pages, and room for those to grow.
+    pub fn review_share(&mut self, cache_bytes: usize, route_bytes: usize, busy_bytes: usize) {
+        let left =
+            (route_bytes + busy_bytes + busy_bytes / 8 + cache_bytes / 8).max(cache_bytes / 4);
+        let most = cache_bytes.saturating_sub(left + cache_bytes / 3);
+        self.bonus_bytes = match std::mem::take(&mut self.has_served) {
+            true => most,
+            false => most.min(self.bonus_bytes - self.bonus_bytes.div_ceil(16)),
+        };
+    }
+
+    /// Drops a few, if they have more than their share. Many never serve, such as those of a tail's leaves.
+    pub fn shrink(&mut self, cache_bytes: usize) {
+        for _ in 0..MAX_DROPPED_PER_STEP {
+            if self.bytes <= cache_bytes / 3 + self.bonus_bytes {
+                return;
+            }
+            self.hand = (self.hand + 1) % self.by_page.len();
+            let (&id, outline) = self.by_page.get_index_mut(self.hand).expect("it is in range");
+            if !std::mem::take(&mut outline.has_served) {
+                self.forget(id);
+            }
+        }
+    }
+
     fn take(&mut self, id: PageId) -> Option<Outline> {
         self.by_page.swap_remove(&id).inspect(|outline| self.bytes -= outline.memory_bytes())
     }
 
-    /// Makes room by dropping others. Blind writes are spread evenly, so any will do.
-    fn insert(&mut self, id: PageId, outline: Outline, budget_bytes: usize) {
+    fn insert(&mut self, id: PageId, outline: Outline) {
         self.bytes += outline.memory_bytes();
         assert!(self.by_page.insert(id, outline).is_none(), "page {id} was owned and outlined");
-        while self.bytes > budget_bytes {
-            self.hand = (self.hand + 1) % self.by_page.len();
-            self.forget(*self.by_page.get_index(self.hand).expect("the hand is in range").0);
-        }
     }
 }
 
@@ -183,9 +221,12 @@ impl Owned {
                 // A version here may be the replay of one that the whole page has forgotten.
                 let is_vacant = |leaf: &Leaf| leaf.is_vacant(&KeyRange::only(key.clone()));
                 let keys = hollow.keys.as_deref().filter(|_| page.leaf().is_some_and(is_vacant));
-                needs_no_rows(action, keys)
-                    && locks.is_free(key)
-                    && stored.has_room_for_delta(config, id)
+                // An image would be little smaller than deltas that only add rows, and `has_room` bounds those.
+                let takes_delta = stored.has_room_for_delta(config, id)
+                    || stored.takes_deltas
+                        && stored.deltas < FOLDED_PER_DELTA * config.deltas_per_image
+                        && Shortcut::FoldedDeltas.is_on();
+                needs_no_rows(action, keys) && locks.is_free(key) && takes_delta
             }
             Action::Install { key, change: Change::Put(row), .. } => {
                 has_room(Leaf::size_of_row(key, row))
@@ -215,6 +256,7 @@ impl Pool {
             && let Some(leaf) = page.leaf()
         {
             let row_bytes = page.size_bytes() + hollow.as_ref().map_or(0, |it| it.row_bytes);
+            let has_served = hollow.is_some();
             let keys = match hollow {
                 Some(hollow) if planted!(filter_lacks_new_keys) => hollow.keys.map(|it| *it),
                 Some(hollow) => hollow.keys.and_then(|keys| keys.with(leaf)),
@@ -230,8 +272,10 @@ impl Pool {
                 row_bytes: row_bytes as u32,
                 traces,
                 keys: keys.map(Box::new),
+                has_served,
             };
-            self.outlines.insert(id, outline, site.config.cache_bytes / 3);
+            self.outlines.insert(id, outline);
+            self.outlines.shrink(site.config.cache_bytes);
         }
     }
 
@@ -249,7 +293,7 @@ impl Pool {
         if !is_blind || !outline.range.contains(key) {
             return None;
         }
-        let Outline { range, right, version, deltas, delta_bytes, row_bytes, traces, keys } =
+        let Outline { range, right, version, deltas, delta_bytes, row_bytes, traces, keys, .. } =
             self.outlines.take(id)?;
         let page = Page { range, right, body: Body::Leaf(Leaf::default()) };
         let stored =
@@ -263,6 +307,7 @@ impl Pool {
             owes_image: false,
         });
         site.counters.reads_spared += 1;
+        self.outlines.has_served = true;
         Some(index)
     }
 

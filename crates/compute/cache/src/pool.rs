@@ -107,6 +107,8 @@ pub struct Pool {
     pub bytes: usize,
     /// The clock's hand, over the owned pages and then the copies.
     pub hand: usize,
+    /// Of the whole pages and copies that it has passed over in this turn, since they are in steady use.
+    pub busy_bytes: usize,
     pub last_eviction: Option<Moment>,
     /// Pages on which some transaction may be waiting for a lock.
     pub contended: FxHashSet<PageId>,

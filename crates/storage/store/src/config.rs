@@ -16,8 +16,9 @@ pub struct Config {
     /// A small store's segments are smaller, down to this.
     pub least_page_segment_bytes: u64,
     pub page_segment_bytes: u64,
-    /// Pages are cleaned when their files exceed this share of the live data, plus two segments.
-    pub space_percent: u64,
+    /// Pages are cleaned when their files exceed such a share of the live data, plus two segments:
+    /// the first on a full disk, and the second on one with plenty of room.
+    pub space_percents: [u64; 2],
     /// An inventory starts when a boot would replay this much, if not before.
     pub replay_bytes: u64,
     /// A smaller store, whose inventories cost less, starts one sooner: down to this.
@@ -53,7 +54,7 @@ impl Config {
             log_segment_bytes: 16 << 20,
             least_page_segment_bytes: 4 << 20,
             page_segment_bytes: 32 << 20,
-            space_percent: 130,
+            space_percents: [130, 180],
             replay_bytes: 1536 << 20,
             least_replay_bytes: 128 << 20,
             section_mask: 1023 << Incarnation::BITS,
@@ -75,6 +76,7 @@ impl Config {
             log_segment_bytes: 16 << 10,
             least_page_segment_bytes: 32 << 10,
             page_segment_bytes: 32 << 10,
+            space_percents: [130, 130],
             section_mask: 3 << Incarnation::BITS | 7,
             replay_bytes: 96 << 10,
             least_replay_bytes: 96 << 10,

@@ -12,10 +12,11 @@ use tidepool_base::storage::SET_ASIDE_FOR;
 use tidepool_base::{Incarnation, Moment, planted};
 
 use super::{Journal, Segment, failed};
-use crate::{FileId, StoreError};
+use crate::{Config, FileId, StoreError};
 
 /// A refusal is remembered for this many top-ups, which is longer than a node takes to ask again.
 const REFUSAL_TOP_UPS: u32 = 15;
+const FREE_BYTES_PER_BORROWED_BYTE: u64 = 4;
 
 /// A write that the reserve could not be enlarged for. The journal stays short while that is still
 /// asked for, or nodes would hear of a full disk and of space in turn.
@@ -239,10 +240,12 @@ impl Journal {
     }
 
     /// How large the files may be before they are cleaned.
-    pub fn allowed_bytes(&self, space_percent: u64) -> u64 {
+    pub fn allowed_bytes(&self, config: &Config) -> u64 {
         let slack = self.tail().garbage_bytes.max(2 * self.segment_bytes());
+        // The emptier a segment may get, the less of it is moved. So space that no one needs is put to that use.
+        let [least, most] = config.space_percents.map(|it| self.live_bytes * it / 100);
         match self.replay_start {
-            Some(_) => self.live_bytes * space_percent / 100 + slack,
+            Some(_) => most.min(least + self.free_bytes / FREE_BYTES_PER_BORROWED_BYTE) + slack,
             // Logs are small and die soon, so moving them is seldom worth a commit's time.
             None => 2 * (self.live_bytes + slack),
         }

@@ -170,7 +170,7 @@ impl Upkeep {
 
     fn plan_cleaning(&mut self, config: &Config, journal: &mut Journal) {
         self.dead_segments = journal.dead_segments();
-        let allowed = journal.allowed_bytes(config.space_percent);
+        let allowed = journal.allowed_bytes(config);
         // With files a twentieth too large, it moves more than the nodes write.
         let excess = journal.file_bytes().saturating_sub(allowed);
         self.cleaning_percent = (10 + 2500 * excess / allowed).min(400) as usize;
