@@ -11,6 +11,7 @@
 
 mod addresses;
 mod clock;
+pub mod congestion;
 mod connect;
 mod encryption;
 mod error;

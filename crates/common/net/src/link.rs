@@ -21,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
+use crate::congestion::{self, Flow};
 use crate::encryption::Session;
 use crate::handshake::Admission;
 use crate::loss::LossCount;
@@ -60,6 +61,8 @@ pub struct Receiver {
     end: usize,
     /// Empty unless the link is encrypted.
     ciphertext: Vec<u8>,
+    /// The frame that is arriving is a large one.
+    awaits_bulk: bool,
 }
 
 struct Shared {
@@ -73,6 +76,7 @@ struct Shared {
     quietness: AtomicU32,
     loss_per_mille: AtomicU16,
     admission: Admission,
+    flow: Mutex<Flow>,
 }
 
 #[derive(Default)]
@@ -107,10 +111,18 @@ impl Link {
             quietness: AtomicU32::new(1),
             loss_per_mille: AtomicU16::new(0),
             admission,
+            flow: Mutex::default(),
         });
         tokio::spawn(shared.clone().keep_up());
         let sender = Sender(shared.clone());
-        let receiver = Receiver { shared, buffer: Vec::new(), start: 0, end: 0, ciphertext };
+        let receiver = Receiver {
+            shared,
+            buffer: Vec::new(),
+            start: 0,
+            end: 0,
+            ciphertext,
+            awaits_bulk: false,
+        };
         Link { greeting, sender, receiver }
     }
 
@@ -195,6 +207,11 @@ impl Sender {
     /// How many in a thousand of its last packets had to be sent again.
     pub fn loss_per_mille(&self) -> u16 {
         self.0.loss_per_mille.load(Relaxed)
+    }
+
+    /// Whether bulk is getting through, either way. It must be asked again and again, and says no at first.
+    pub fn is_moving_bulk(&self) -> bool {
+        self.0.flow.lock().is_moving(&self.0.socket)
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -323,6 +340,9 @@ impl Shared {
             return self.close(output, "a frame was too long");
         }
         output.queued[header..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        if length > BUFFER_BYTES {
+            congestion::note_bulk(&self.socket, length);
+        }
     }
 
     fn flush(&self, output: &mut Output) {
@@ -472,10 +492,14 @@ impl Receiver {
             return Ok(true);
         }
         self.make_room(wanted);
+        self.awaits_bulk = wanted > BUFFER_BYTES;
         Ok(false)
     }
 
     fn take_in(&mut self, bytes: usize) -> Result<(), NetError> {
+        if self.awaits_bulk {
+            congestion::note_bulk(&self.shared.socket, bytes);
+        }
         if self.ciphertext.is_empty() {
             self.end += bytes;
         } else {

@@ -1,29 +1,33 @@
-//! Counts the large results that queue up in the network. The node's heartbeats wait behind those, which is no fault of its own.
+//! Counts the large results and loads that queue up in the network.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-use tidepool_net::tcp;
+use tidepool_net::congestion::{self, BULK_BYTES};
 
 use crate::socket::Socket;
 
-/// A smaller write is not worth a look, and less than this on its way makes no queue.
-const BULK_BYTES: usize = 16 << 10;
-const LEAST_QUEUE_MICROS: u32 = 4000;
-
-static CONGESTED_BYTES: AtomicU64 = AtomicU64::new(0);
-
-/// All that this process has written to clients behind such a queue.
-pub fn congested_bytes() -> u64 {
-    CONGESTED_BYTES.load(Relaxed)
-}
+/// A load is looked at once for so many bytes.
+const SAMPLED_BYTES: usize = 256 << 10;
 
 #[inline]
 pub(crate) fn note_write(socket: &Socket, bytes: usize) {
     if bytes >= BULK_BYTES
-        && let Some(state) = socket.tcp().and_then(|stream| tcp::info(&stream))
-        && state.tcpi_unacked as usize * state.tcpi_snd_mss as usize >= BULK_BYTES
-        && state.tcpi_rtt >= LEAST_QUEUE_MICROS
+        && let Some(stream) = socket.tcp()
     {
-        CONGESTED_BYTES.fetch_add(bytes as u64, Relaxed);
+        congestion::note_sending(&stream, bytes);
+    }
+}
+
+/// What a COPY FROM has received since it was last looked at.
+#[derive(Default)]
+pub(crate) struct Inflow(usize);
+
+impl Inflow {
+    #[inline]
+    pub fn note(&mut self, socket: &Socket, bytes: usize) {
+        self.0 += bytes;
+        if self.0 >= SAMPLED_BYTES
+            && let Some(stream) = socket.tcp()
+        {
+            congestion::note_bulk(&stream, std::mem::take(&mut self.0));
+        }
     }
 }

@@ -503,6 +503,7 @@ impl<'a> Connection<'a> {
 
     async fn copy_in(&mut self, commits: bool) -> Result<Outcome> {
         self.output.flush(self.session.verify().await?).await?;
+        let mut inflow = crate::congestion::Inflow::default();
         loop {
             let Some((kind, length)) = self.whole_message()? else {
                 self.input.make_room(self.input.position())?;
@@ -516,7 +517,10 @@ impl<'a> Connection<'a> {
             };
             let encoding = self.session.context().client_encoding;
             match frontend::decode(&frontend::in_utf8(self.input.take(length), encoding)?)? {
-                Message::CopyData(data) => self.session.copy_data(data).await?,
+                Message::CopyData(data) => {
+                    inflow.note(&self.output.socket, length);
+                    self.session.copy_data(data).await?
+                }
                 Message::CopyDone => {
                     let is_sync_next = frontend::is_sync(self.input.unread());
                     return self.session.copy_done(commits || is_sync_next).await;

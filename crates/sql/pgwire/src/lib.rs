@@ -26,7 +26,6 @@ mod throttle;
 mod tls;
 mod turnstile;
 
-pub use congestion::congested_bytes;
 pub use door::Arrival;
 pub use holder::Holder;
 pub use scram::scram_verifier;

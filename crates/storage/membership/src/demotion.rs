@@ -158,7 +158,7 @@ impl<'a> Field<'a> {
         let most_loss = LEAST_LOSS_PER_MILLE.max(usual_loss * ratio);
         let (time, loss) =
             (own.round_trip.saturating_sub(self.excuse(member)), u32::from(own.loss_per_mille));
-        // Its own results delay and crowd out its other packets, as they would on any node.
+        // Its bulk would delay and crowd out the other packets of any node.
         let fills_its_link = self.reports.strain(member).is_some_and(|it| it.fills_its_link);
         Some(if fills_its_link && (time >= most_time || loss >= most_loss) {
             Pace::Unclear

@@ -29,7 +29,7 @@ pub struct Strain {
     /// In each second: how long its threads ran, and how long they waited for a core.
     pub ran: Duration,
     pub waited: Duration,
-    /// With its clients' results.
+    /// With its clients' results, or with a load's rows, log and pages.
     pub fills_its_link: bool,
 }
 

@@ -74,6 +74,7 @@ impl Links {
             self.hub.tick();
             self.hub.vitals.note_turn();
             self.follow_membership();
+            self.excuse_busy_stores();
             after_each();
             // The first thread ticks the switch for them all, and a queue of transactions moves by ticks.
             if self.hub.index > 0 && self.hub.vitals.demand.lock().queued == 0 {
@@ -81,6 +82,27 @@ impl Links {
                 self.hub.doze(IDLE_TICK).await;
             }
         }
+    }
+
+    /// A large call may take seconds to cross a crowded network, and its store is not silent meanwhile.
+    fn excuse_busy_stores(&self) {
+        let (core, now) = (&mut *self.hub.core.lock(), tidepool_net::now());
+        let Some((local, caller)) = core.shard.member().zip(core.shard.storage_caller()) else {
+            return;
+        };
+        let outbox = &self.hub.shared.outbox;
+        core.shard.excuse_busy_stores(now, |store, lane| {
+            let port = match lane {
+                Lane::Log => outbox.existing_port(Route::Logs { local, store }),
+                Lane::Page if core.shares_page_links => {
+                    outbox.existing_port(Route::SharedPages { local, store })
+                }
+                Lane::Page => {
+                    core.outlets.existing_port(Route::Pages(StorageRoute { caller, store, lane }))
+                }
+            };
+            port.is_some_and(|port| port.is_moving_bulk())
+        });
     }
 
     /// Dials exactly the routes that the shard now has.

@@ -96,6 +96,10 @@ impl Outbox {
         self.state.lock().outlets.port(route).clone()
     }
 
+    pub fn existing_port(&self, route: Route) -> Option<Arc<Port>> {
+        self.state.lock().outlets.existing_port(route)
+    }
+
     /// What the switch knows of each peer, and what its link does.
     pub fn peer_reports(&self) -> Vec<PeerReport> {
         let mut reports = self.switch.peer_reports();

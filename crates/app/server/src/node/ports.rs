@@ -146,6 +146,11 @@ impl Port {
         self.0.lock().sender.as_ref().map_or(0, Sender::loss_per_mille)
     }
 
+    pub fn is_moving_bulk(&self) -> bool {
+        let sender = self.0.lock().sender.clone();
+        sender.is_some_and(|sender| sender.is_moving_bulk())
+    }
+
     pub fn is_open(&self) -> bool {
         self.0.lock().sender.as_ref().is_some_and(|sender| !sender.is_closed())
     }

@@ -13,7 +13,7 @@ use super::vitals::Load;
 const MEMORY: Duration = Duration::from_millis(400);
 /// A shard's ticks are this far apart when all is well.
 const USUAL_GAP: Duration = Duration::from_millis(5);
-/// So many bytes of results in so long fill a link. Sockets take them in bursts, and send them well after.
+/// So many bytes of bulk in so long fill a link. Sockets take them in bursts, and send them well after.
 const FULL_LINK: (f64, Duration) = ((2 << 20) as f64, Duration::from_secs(1));
 
 #[derive(Default)]
@@ -38,8 +38,10 @@ impl StrainGauge {
         self.lag = self.lag.mul_f64(1.0 - weight) + lag.mul_f64(weight);
         let load = hubs.iter().fold(Load::default(), |sum, hub| sum + *hub.vitals.load.lock());
         let [ran, waited] = [load.ran, load.waited].map(Duration::from_secs_f64);
-        let before =
-            std::mem::replace(&mut self.congested_bytes, tidepool_pgwire::congested_bytes());
+        let before = std::mem::replace(
+            &mut self.congested_bytes,
+            tidepool_net::congestion::congested_bytes(),
+        );
         self.fading_bytes *= 1.0 - interval.div_duration_f64(FULL_LINK.1);
         self.fading_bytes += (self.congested_bytes - before) as f64;
         Strain { lag: self.lag, ran, waited, fills_its_link: self.fading_bytes >= FULL_LINK.0 }

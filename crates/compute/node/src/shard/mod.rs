@@ -166,6 +166,11 @@ impl Shard {
         storage.or(life.live.status(now).waiting_for.map(str::to_owned))
     }
 
+    /// See [`QuorumClient::excuse_busy_stores`].
+    pub fn excuse_busy_stores(&mut self, now: Moment, is_moving: impl Fn(StoreId, Lane) -> bool) {
+        self.life.iter_mut().for_each(|life| life.storage.excuse_busy_stores(now, &is_moving));
+    }
+
     /// See [`QuorumClient::missed_stores`].
     pub fn missed_stores(&self, now: Moment) -> Vec<(StoreId, Lane)> {
         self.life.iter().flat_map(|life| life.storage.missed_stores(now)).collect()

@@ -42,6 +42,8 @@ pub(super) struct Channel {
     last_call: Option<Moment>,
     /// Since when a reply has been due.
     waiting_since: Option<Moment>,
+    /// When its link was last seen to carry bulk, while a reply was late.
+    pub moved_bulk_at: Moment,
     /// Why the store abstained, if that is what its last reply did.
     pub abstention: Option<String>,
     /// Whether the store's last reply said that it takes no more data.
@@ -288,7 +290,16 @@ impl Channel {
 
     /// To lose the same requests again and again counts as silence.
     pub fn silent_for(&self, now: Moment) -> Duration {
-        let silence = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        self.silent_after(Moment::ZERO, now)
+    }
+
+    /// The same, without the time that a large call or reply has spent on its way.
+    pub fn missed_for(&self, now: Moment) -> Duration {
+        self.silent_after(self.moved_bulk_at, now)
+    }
+
+    fn silent_after(&self, start: Moment, now: Moment) -> Duration {
+        let silence = self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(start));
         let setbacks = self.flows.iter().flat_map(|flow| &flow.setback);
         setbacks.map(|it| it.last_loss - it.first_loss).fold(silence, Ord::max)
     }
@@ -296,7 +307,7 @@ impl Channel {
     pub fn is_overdue(&self, now: Moment) -> bool {
         let in_flight_bytes: usize = self.flows.iter().map(|flow| flow.in_flight_bytes).sum();
         let transit = in_flight_bytes / SLOWEST_BYTES_PER_MILLISECOND;
-        self.silent_for(now) >= OVERDUE + Duration::from_millis(transit as u64)
+        self.missed_for(now) >= OVERDUE + Duration::from_millis(transit as u64)
     }
 
     pub fn is_prompt(&self, now: Moment) -> bool {

@@ -11,6 +11,8 @@ use crate::protocol::{Request, Response};
 
 /// How long to wait before asking every store that doesn't already owe an answer.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// At first it waits twice as long as the last read took, up to this. Three replies would share a slow link.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct LogReading {
     log: Incarnation,
@@ -18,6 +20,7 @@ pub(super) struct LogReading {
     end: LogIndex,
     asked: Seats,
     lacking: Seats,
+    pub began: Moment,
     retry_at: Moment,
 }
 
@@ -26,11 +29,12 @@ impl LogReading {
         context: &Context,
         first_choice: Seat,
         log: Incarnation,
-        from: LogIndex,
-        end: LogIndex,
+        std::ops::Range { start: from, end }: std::ops::Range<LogIndex>,
+        last_took: Duration,
     ) -> LogReading {
-        let (asked, retry_at) = (Seats::only(first_choice), context.now + RETRY_INTERVAL);
-        LogReading { log, from, end, asked, lacking: Seats::default(), retry_at }
+        let (asked, began) = (Seats::only(first_choice), context.now);
+        let retry_at = began + (2 * last_took).clamp(RETRY_INTERVAL, LONGEST_PATIENCE);
+        LogReading { log, from, end, asked, lacking: Seats::default(), began, retry_at }
     }
 
     pub fn request(&self, seat: Seat) -> Option<Request> {

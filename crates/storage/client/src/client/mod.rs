@@ -30,7 +30,7 @@ use tidepool_base::{Incarnation, Moment};
 use self::broadcast::Broadcast;
 use self::channel::Channel;
 pub use self::heard::Heard;
-use self::operation::{Operation, Seats, Step};
+use self::operation::{Conclusion, Operation, Seats, Step};
 use self::own_log::OwnLog;
 pub use self::reach::Sounding;
 use self::routing::Seal;
@@ -80,6 +80,8 @@ pub struct QuorumClient {
     due: Vec<(Lane, StoreId)>,
     gathering_ends: Moment,
     round_trip: RoundTrip,
+    /// How long the last read of a log took, if that log has more.
+    last_log_read: Duration,
     /// By lane, then by slice.
     slices: [Vec<SliceState>; 2],
     own_log: OwnLog,
@@ -114,6 +116,7 @@ impl QuorumClient {
             due: Vec::new(),
             gathering_ends: now,
             round_trip: RoundTrip::default(),
+            last_log_read: Duration::ZERO,
             slices: Default::default(),
             own_log: OwnLog::default(),
             tasks: FxHashMap::default(),
@@ -364,6 +367,13 @@ impl QuorumClient {
             let (_, context) = last.get_or_insert_with(|| (slice, self.context(now, lane, slice)));
             let task = self.tasks.get_mut(&ticket).expect("it was just found");
             let step = task.operation.handle(context, seat, response);
+            if let Operation::ReadLog(reading) = &task.operation
+                && let Step::Finish(Conclusion::Event(StorageEvent::LogRead {
+                    next: Some(_), ..
+                })) = step
+            {
+                self.last_log_read = now - reading.began;
+            }
             self.take_step(ticket, step);
         }
         if is_more_durable {

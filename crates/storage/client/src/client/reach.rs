@@ -62,12 +62,24 @@ impl QuorumClient {
         suspects.map(of_slice).max().unwrap_or(Reach::Prompt)
     }
 
+    /// For each tick. A store whose reply is late is not missed while bulk `is_moving` on its link. The windows bound
+    /// what a store can take without a reply, so one that hangs is soon missed all the same.
+    pub fn excuse_busy_stores(&mut self, now: Moment, is_moving: impl Fn(StoreId, Lane) -> bool) {
+        for lane in Lane::ALL {
+            for (store, channel) in (0..).map(StoreId).zip(&mut self.channels[lane as usize]) {
+                if channel.silent_for(now) >= PROMPT && is_moving(store, lane) {
+                    channel.moved_bulk_at = now;
+                }
+            }
+        }
+    }
+
     /// The stores that have long owed it a reply, and in which lane.
     pub fn missed_stores(&self, now: Moment) -> impl Iterator<Item = (StoreId, Lane)> {
         Lane::ALL.into_iter().flat_map(move |lane| {
             let channels = (0..).map(StoreId).zip(&self.channels[lane as usize]);
             channels
-                .filter(move |(_, it)| it.silent_for(now) >= MISSING_AFTER)
+                .filter(move |(_, it)| it.missed_for(now) >= MISSING_AFTER)
                 .map(move |it| (it.0, lane))
         })
     }
@@ -77,7 +89,7 @@ impl QuorumClient {
         let trouble = |lane: Lane, store: StoreId, abstains: bool| {
             let channel = &self.channels[lane as usize][usize::from(store.0)];
             let why = match &channel.abstention {
-                _ if channel.silent_for(now) >= MISSING_AFTER => "does not answer",
+                _ if channel.missed_for(now) >= MISSING_AFTER => "does not answer",
                 Some(reason) => reason,
                 None => abstains.then_some("has yet to catch up with one of its slices")?,
             };

@@ -75,7 +75,8 @@ impl QuorumClient {
     pub fn read_log(&mut self, now: Moment, log: Incarnation, entries: std::ops::Range<LogIndex>) {
         let context = self.context(now, Lane::Log, self.map().slice_of_log(log));
         let seat = context.choose(u64::from(self.me.0) + u64::from(log.0));
-        let reading = LogReading::new(&context, seat, log, entries.start, entries.end);
+        let last_took = std::mem::take(&mut self.last_log_read);
+        let reading = LogReading::new(&context, seat, log, entries, last_took);
         self.start(Lane::Log, Lot::of_log(log), Operation::ReadLog(reading));
     }
 
