@@ -55,6 +55,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Bulk loads: gaps, and splitting before filling](bulk-loads.md)
 - [Transfers whose pages are not cached](cache-misses.md)
 - [One read of the disk for a page, and none for an insert](hollow-pages.md)
+- [The steady state beyond the caches](steady-state.md)
 
 ## Failure and recovery
 
@@ -67,6 +68,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Clocks that stop with their machine](clocks-that-stop.md)
 - [Evictions in a row](evictions-in-a-row.md)
 - [Opening first, and replaying lazily](lazy-replay.md)
+- [Loads on slow links](loads-on-slow-links.md)
 - [Epochs that cost the same for any cache](cheap-epochs.md)
 - [Demanding that the rate comes back](rates-after-faults.md)
 - [Leases while an entry is slow to commit](leases-beside-slow-disks.md)

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 928: 899 fixed, 9 refused, 7 left, 13 no bug.
+Of 930: 901 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -780,10 +780,12 @@ Of 928: 899 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A holder that was answered at a Flush heard late of its lost lock](holder-answered-at-a-flush-heard-late.md) | fixed |
 | promise | [The holder of a lost advisory lock heard of it late](holder-of-an-advisory-lock-hears-late.md) | fixed |
 | promise | [On slow disks, one node's join ended every lease](join-on-slow-disks-ends-every-lease.md) | fixed |
+| promise | [A large commit on a slow link passed for silent stores](large-commit-passes-for-a-silent-store.md) | fixed |
 | promise | [A storm of logins cut off the superuser's](login-storm-cuts-off-the-superuser.md) | left |
 | promise | [A long `--checkpoint-seconds` stopped commits](long-checkpoint-lag-stops-commits.md) | fixed |
 | promise | [A node was demoted for its own exports](node-is-demoted-for-its-own-exports.md) | fixed |
 | promise | [A client whose machine had rebooted kept its locks](rebooted-client-keeps-its-locks.md) | fixed |
+| promise | [A recovery waited for ever for a page that all stores had lost](replay-waits-for-a-lost-page.md) | fixed |
 | promise | [A sound node stayed on probation](sound-node-stays-on-probation.md) | fixed |
 | promise | [A timeout did not end a spill's or a slot's wait for the log](timeout-waits-for-a-slow-log.md) | fixed |
 | promise | [A large statement waited twice for a page](wait-for-a-page-outlasts-its-bound.md) | fixed |

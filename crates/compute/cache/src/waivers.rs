@@ -14,6 +14,8 @@
 //! A claim also shows that its leaf can be had. A logged write to a leaf that the stores have lost could never be installed, and would
 //! hold up every log and every recovery. So a shard waives claims only on leaves that have lately granted it one.
 //!
+//! A replay's late installs are unclaimed writes too (`node/src/recovery/installs.rs`).
+//!
 //! **Invariant.** While an unclaimed write may be on its way to a tree, no shard has that tree in use. So nothing reads or
 //! locks its keys, and its pages are pruned as if every key had a writer.
 
@@ -104,6 +106,11 @@ impl Waivers {
     #[inline]
     pub fn covers(&self, tree: TreeId) -> bool {
         self.stages.contains_key(&tree)
+    }
+
+    /// Whether it waits for such writes, which may be the late ones of a replay.
+    pub fn is_settling(&self, tree: TreeId) -> bool {
+        matches!(self.stages.get(&tree), Some(Stage::Settling { .. }))
     }
 
     /// Whether it is likely to be such a write.
@@ -261,7 +268,7 @@ impl PageCache {
         }
     }
 
-    /// Comes right after [`Self::enter`], with the trees to which its commits have unclaimed writes.
+    /// Comes right after [`Self::enter`], with the trees to which it has unclaimed writes, and again before its replay says that it has ended.
     pub fn declare_unclaimed_writes(&mut self, trees: &[TreeId]) {
         mark!(waiver_meets_epoch, !trees.is_empty());
         for &tree in trees.iter().filter(|_| !planted!(epoch_forgets_unclaimed_writes)) {

@@ -369,6 +369,7 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
         round_interval: random.pick(&[millis(10), millis(50), millis(50)]),
         max_snapshot_age: random.pick(&[millis(500), seconds(3600), seconds(3600)]),
         patience: random.pick(&[seconds(3), seconds(10)]),
+        patience_for_installs: [0, 0, 2, 50].map(millis)[seed as usize / 3 % 4],
         timestamps_per_epoch: if seed % 23 == 22 {
             500
         } else {

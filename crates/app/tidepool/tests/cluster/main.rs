@@ -102,6 +102,7 @@ mod sequences;
 mod short_queries;
 mod shortages;
 mod shortcuts;
+mod slow_loads;
 mod slow_nodes;
 mod snapshots;
 mod spool;

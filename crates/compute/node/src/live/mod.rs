@@ -89,7 +89,8 @@ impl LiveShard {
 
     fn settle_waivers(&mut self) {
         if self.services.cache.has_waivers_to_settle() {
-            self.services.cache.settle_waivers(&self.transactions.trees_with_unclaimed_writes());
+            let unsettled = self.recovery.trees_with_unclaimed_writes(&self.transactions);
+            self.services.cache.settle_waivers(&unsettled);
             self.settle();
         }
     }
@@ -183,7 +184,9 @@ impl LiveShard {
             Message::Dispensed { transaction, ticket, dispensed, drawn } => {
                 transactions.handle_dispensed(shard, transaction, ticket, dispensed, drawn)
             }
-            Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
+            Message::Round(round) => {
+                reporter.handle_round(shard, transactions, &recovery.replay.installs, from, &round)
+            }
             Message::WantStamps { .. }
             | Message::Sequence(_)
             | Message::RankedCommit(_)
@@ -344,6 +347,7 @@ impl LiveShard {
             shard.traffic.keeps_channels_busy(messages.switch.shard_count(), view.members.len());
         shard.standing.note_tick(now);
         self.transactions.review(shard);
+        self.recovery.relock.give_up_on_the_ended(shard, &self.transactions);
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_tick(shard);
         }
@@ -390,6 +394,7 @@ impl LiveShard {
         if holds_no_page
             && self.transactions.iter().len() == 0
             && shard.log.is_drained()
+            && self.recovery.replay.installs.is_empty()
             && shard.outbox.messages.confirm_delivery(&shard.standing.view)
         {
             shard.standing.departure = Departure::Finished;
@@ -489,7 +494,7 @@ impl LiveShard {
     fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
         let LiveShard { services: shard, transactions, recovery, .. } = self;
         if answer.transaction == REPLAY_NUMBER {
-            recovery.replay.handle_answer(shard)
+            recovery.replay.handle_answer(shard, answer.page.tree)
         } else if recovery.relock.awaits(&answer) {
             recovery.relock.handle_answer(shard, transactions, from, answer)
         } else {

@@ -5,7 +5,7 @@
 //! | `Entering` | `Entered` from all | no page is in transit, no old timestamp or read right is live |
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
 //! | `Listing` | `Listed` from all | each home knows of its pages, or whom to ask |
-//! | `Replaying` | `Dealt`, `Announced` and `Replayed` from all | every logged commit is installed, or pending |
+//! | `Replaying` | `Dealt`, `Announced` and `Replayed` from all | every logged commit is installed, pending, or late |
 //! | `Relocking` | `Relocked` from all | open and prepared transactions hold their locks again |
 //!
 //! A node reaches each of those barriers with the last of its shards (`transport/merge.rs`).
@@ -14,7 +14,7 @@
 //! replaying and relocking are skipped. That is all the difference between a node joining and a node dying.
 
 use tidepool_base::control::View;
-use tidepool_base::{Shortcut, Timestamp, planted};
+use tidepool_base::{Shortcut, Timestamp, TreeId, planted};
 
 use crate::recovery::prepared::prefetch_records;
 use crate::recovery::relock::Relock;
@@ -59,7 +59,7 @@ impl Recovery {
         shard.outbox.messages.enter(&view, shard.now);
         shard.cache.enter(&view, is_new_era);
         if !is_new_era {
-            shard.cache.declare_unclaimed_writes(&transactions.trees_with_unclaimed_writes());
+            shard.cache.declare_unclaimed_writes(&self.trees_with_unclaimed_writes(transactions));
         }
         if shard.speaks_for_node() {
             let members = view.members.len();
@@ -82,6 +82,13 @@ impl Recovery {
         } else {
             transactions.enter_epoch(shard, &joined);
         }
+    }
+
+    /// Those of its commits, and those of its replay.
+    pub fn trees_with_unclaimed_writes(&self, transactions: &Transactions) -> Vec<TreeId> {
+        let mut trees = transactions.trees_with_unclaimed_writes();
+        trees.extend(self.replay.installs.trees());
+        trees
     }
 
     pub fn note_reached(&mut self, barrier: Barrier, has_recovered: bool) {

@@ -21,6 +21,8 @@ use crate::transport::message::Barrier;
 pub struct Relock {
     has_begun: bool,
     unanswered: BTreeMap<(u64, Ticket), RowKey>,
+    /// Those that no one waits for any more.
+    given_up: BTreeMap<(u64, Ticket), RowKey>,
     pledging: Pledging,
 }
 
@@ -71,6 +73,18 @@ impl Relock {
     pub fn awaits(&self, answer: &Answer) -> bool {
         answer.transaction == PLEDGING_NUMBER
             || self.unanswered.contains_key(&(answer.transaction, answer.ticket))
+            || self.given_up.contains_key(&(answer.transaction, answer.ticket))
+    }
+
+    /// For each tick. A lock on a page that the stores have lost is never granted, and its transaction fails for that wait.
+    pub fn give_up_on_the_ended(&mut self, shard: &mut Services, transactions: &Transactions) {
+        if !self.unanswered.is_empty() && shard.stall().is_some() {
+            let has_ended = |&(number, _): &(u64, Ticket), _: &mut RowKey| {
+                transactions.get(number).is_none_or(|it| it.held.is_empty())
+            };
+            self.given_up.extend(self.unanswered.extract_if(.., has_ended));
+            self.finish(shard);
+        }
     }
 
     pub fn handle_answer(
@@ -84,7 +98,10 @@ impl Relock {
             self.pledging.handle_answer(shard, outcome);
             return self.finish(shard);
         }
-        let row = self.unanswered.remove(&(number, ticket)).expect("it was awaited");
+        let awaited = self.unanswered.remove(&(number, ticket));
+        let is_given_up = awaited.is_none();
+        let row =
+            awaited.or_else(|| self.given_up.remove(&(number, ticket))).expect("it was asked for");
         let location = Location { page: page.number, node: from };
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped) => {}
@@ -103,7 +120,9 @@ impl Relock {
                 shard.cache.submit(id, Ticket::NONE, row.tree, Some(location), release);
             }
         }
-        self.finish(shard);
+        if !is_given_up {
+            self.finish(shard);
+        }
     }
 
     pub fn is_done(&self) -> bool {

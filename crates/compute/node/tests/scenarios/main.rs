@@ -21,6 +21,7 @@ mod handover;
 mod hoards;
 mod hollow;
 mod intents;
+mod late_installs;
 mod lazy_replay;
 mod leafwise;
 mod leases;

@@ -1,0 +1,65 @@
+//! Bulk that takes long to reach the stores evicts no one, and a replay that can't end stops only its own table.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use tidepool_testbed::{Cluster, eventually, rows};
+
+use crate::backups::files;
+use crate::control::behind_relays;
+use crate::{TIDEPOOL, start, words};
+
+#[test]
+fn a_commit_that_takes_seconds_to_reach_the_stores_evicts_no_one() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (relays, _running) = behind_relays(&cluster, "node0");
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE scans (id int PRIMARY KEY, scan bytea)").unwrap();
+    let era = cluster.metric("tidepool_era");
+    // About 2.5 MB a second.
+    relays.iter().for_each(|relay| relay.set_delay(Duration::from_millis(25)));
+    let scan = Vec::from_iter(rand::random_iter::<u8>().take(15 << 20));
+    client.execute("INSERT INTO scans VALUES (1, $1)", &[&scan]).unwrap();
+    assert_eq!(cluster.metric("tidepool_era"), era);
+}
+
+/// Returns how many copies there were.
+fn damage_all(cluster: &Cluster, bytes: &[u8]) -> usize {
+    let mut count = 0;
+    for path in (0..3).flat_map(|it| files(&cluster.dir().join(format!("store{it}/pages")))) {
+        let Ok(contents) = fs::read(&path) else { continue };
+        for (at, _) in contents.windows(bytes.len()).enumerate().filter(|(_, it)| *it == bytes) {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(b"damage", at as u64).unwrap();
+            count += 1;
+        }
+    }
+    count
+}
+
+#[test]
+fn a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table() {
+    let environment = [("TIDEPOOL_SHORTCUTS", "late_installs=on")];
+    let arguments = words("--nodes 2 --threads 1 --placement pages");
+    let cluster = Cluster::start_in(&environment, TIDEPOOL, &arguments);
+    let scan = Vec::from_iter(rand::random_iter::<u8>().take(200));
+    let mut client = cluster.connect(0);
+    let tables = "CREATE TABLE other (id int); CREATE TABLE slips (id int PRIMARY KEY, scan bytea)";
+    client.batch_execute(tables).unwrap();
+    client.execute("INSERT INTO slips VALUES (1, $1)", &[&scan]).unwrap();
+    let are_logs_trimmed = || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0;
+    eventually("the page is stored", are_logs_trimmed);
+
+    let (mut client, mut doomed) = (cluster.connect(0), cluster.connect(1));
+    client.batch_execute("INSERT INTO other VALUES (1)").unwrap();
+    doomed.batch_execute("INSERT INTO slips VALUES (2)").unwrap();
+    assert!(damage_all(&cluster, &scan) >= 3);
+    doomed.batch_execute("INSERT INTO slips VALUES (3)").unwrap();
+    cluster.kill("node1");
+
+    client.batch_execute("INSERT INTO other VALUES (2)").unwrap();
+    assert_eq!(rows(&mut client, "SELECT count(*) FROM other"), ["2"]);
+    client.batch_execute("DROP TABLE slips").unwrap();
+    eventually("the logs are trimmed again", are_logs_trimmed);
+}
