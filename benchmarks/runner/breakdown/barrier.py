@@ -22,17 +22,23 @@ class Barrier:
         for line in self.lines:
             line.settimeout(PATIENCE_SECONDS)
 
-    def wait(self) -> None:
-        for act in (self.hear, self.tell) if self.is_first else (self.tell, self.hear):
-            act()
+    def wait(self, has_failed: bool = False) -> bool:
+        """Says whether any machine has failed."""
+        if self.is_first:
+            self.tell(has_failed := self.hear() or has_failed)
+            return has_failed
+        self.tell(has_failed)
+        return self.hear()
 
-    def tell(self) -> None:
+    def tell(self, has_failed: bool) -> None:
         for line in self.lines:
-            line.sendall(b".")
+            line.sendall(b"!" if has_failed else b".")
 
-    def hear(self) -> None:
-        if not all(line.recv(1) for line in self.lines):
+    def hear(self) -> bool:
+        heard = [line.recv(1) for line in self.lines]
+        if not all(heard):
             raise BenchmarkError("another machine has quit")
+        return b"!" in heard
 
 
 def call(host: str, port: int) -> socket.socket:

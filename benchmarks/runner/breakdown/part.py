@@ -21,6 +21,7 @@ from .sampler import INTERVAL_SECONDS, Sampler
 
 COPIES_FOR_A_NODE = 3
 REST_SECONDS = 2
+DRAIN_SECONDS = 10
 
 
 class Part:
@@ -37,6 +38,7 @@ class Part:
         peers = [host for host in options.nodes if host != options.me] or options.stores
         self.sampler = Sampler(options.me, not self.is_loader, peers, self.record.samples)
         self.barrier = Barrier(options.loaders[0], options.me, len(self.hosts) - 1)
+        self.has_any_failed = False
 
     def play(self) -> None:
         options = self.options
@@ -54,6 +56,8 @@ class Part:
             processes.run([*self.machine, "load", "--accounts=2"])  # the tables
             with self.phase("load") as phase:
                 self.load(phase)
+            if self.has_any_failed:  # transfers between missing accounts would measure something else
+                return
             for flags in options.run:
                 with self.phase(flags) as phase:
                     self.transfer(phase, shlex.split(flags))
@@ -68,10 +72,11 @@ class Part:
         time.sleep(REST_SECONDS)
         self.barrier.wait()
         yield (phase := Phase(name, time.time()))
-        self.barrier.wait()
+        self.has_any_failed = self.barrier.wait(bool(phase.failure))
         phase.ended = time.time()
         time.sleep(2 * INTERVAL_SECONDS)
         self.record.phases.append(phase)
+        self.record.write(self.options.logs)
         if self.barrier.is_first:
             print(f"{name}: {phase.ended - phase.began:.1f} s {phase.failure}", file=sys.stderr, flush=True)
 
@@ -88,11 +93,12 @@ class Part:
         self.work(phase, [*command, f"--endpoints={endpoints}", f"--jobs={COPIES_FOR_A_NODE * len(own)}"])
 
     def transfer(self, phase: Phase, flags: list[str]) -> None:
-        if printed := self.work(phase, [*self.machine, "run", "--brief-audit", *flags]):
+        drain = [f"--drain-seconds={DRAIN_SECONDS}"] * all("--drain-seconds" not in it for it in flags)
+        if printed := self.work(phase, [*self.machine, "run", "--brief-audit", *drain, *flags]):
             phase.summary = json.loads(printed)
 
     def work(self, phase: Phase, command: list[str]) -> str:
-        """A loader runs the command, and returns what it printed. A failure is noted, and the job goes on."""
+        """A loader runs the command, and returns what it printed. A failure is only noted."""
         if not self.is_loader:
             return ""
         with TemporaryFile("w+") as output, (self.options.logs / "workload.log").open("a") as log:

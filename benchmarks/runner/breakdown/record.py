@@ -3,7 +3,7 @@
 import bisect
 import gzip
 import json
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -43,7 +43,10 @@ class Record:
         return before.get(name, 0) * (1 - share) + after.get(name, 0) * share
 
     def write(self, folder: Path) -> None:
-        (folder / FILE).write_bytes(gzip.compress(json.dumps(asdict(self)).encode()))
+        """Whenever this machine is stopped, the last record stays whole."""
+        stored = asdict(replace(self, samples=[])) | {"samples": list(self.samples)}
+        (draft := folder / f"{FILE}.new").write_bytes(gzip.compress(json.dumps(stored).encode(), 1))
+        draft.replace(folder / FILE)
 
 
 def read_all(folder: Path) -> list[Record]:

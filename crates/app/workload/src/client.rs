@@ -155,24 +155,31 @@ impl Client {
     /// Tries until the request has an outcome, or the run has been over for a whole timeout.
     async fn perform(&mut self, work: &Work, end: Instant) -> Outcome {
         let patience = Duration::from_secs(self.crew.options.timeout_seconds.into());
+        let drain = self.crew.options.drain_seconds.map(|it| Duration::from_secs(it.into()));
+        let last_call = end + drain.unwrap_or(2 * patience);
+        let failing = work.mishap().filter(|it| !it.commits());
         let (mut may_have_committed, give_up) = (false, self.crew.options.give_up);
         for failures in 0u32.. {
-            let deadline = Instant::now() + patience;
+            let deadline = last_call.min(Instant::now() + patience);
             let (answer, is_late) = self.attempt_until(deadline, patience, work).await;
-            let error = match answer {
-                Ok(()) => return if is_late { Outcome::Late } else { Outcome::Succeeded },
-                Err(error) => error,
+            let error = match (answer, failing) {
+                (Ok(()), None) => return if is_late { Outcome::Late } else { Outcome::Succeeded },
+                (Ok(()), Some(it)) if it.explains(Ok(())) => return Outcome::Refused,
+                (Ok(()), Some(it)) => Error::Unexpected(format!("no error for {it:?}")),
+                (Err(error), _) => error,
             };
             let gives_up = give_up.is_some() && (is_late || error.is_cancellation());
             let meaning = error.meaning();
             may_have_committed |= meaning == Meaning::Lost
+                && failing.is_none()
                 && self.session.as_ref().is_some_and(|session| session.committing);
             self.recover(meaning, if gives_up { Instant::now() + LONGEST_WAIT } else { deadline })
                 .await;
             self.crew.tally().given_up += u64::from(gives_up);
 
-            let too_late = Instant::now() > end + patience;
+            let too_late = Instant::now() >= last_call.min(end + patience);
             match meaning {
+                _ if failing.is_some_and(|it| it.explains(Err(&error))) => return Outcome::Refused,
                 Meaning::Duplicate if may_have_committed => return Outcome::Succeeded,
                 Meaning::InsufficientFunds if self.crew.options.scenario == Scenario::Employer => {
                     return Outcome::Refused;
@@ -261,7 +268,9 @@ impl Client {
             }
             Outcome::Refused => {
                 tally.refused += 1;
-                receipts.refused(work.transfers().iter().map(Transfer::debit).sum());
+                if work.mishap().is_none() {
+                    receipts.refused(work.transfers().iter().map(Transfer::debit).sum());
+                }
             }
             Outcome::Unknown => {
                 tally.unknown += 1;

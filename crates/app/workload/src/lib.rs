@@ -15,6 +15,7 @@ mod freshness;
 mod history;
 mod load;
 mod machines;
+mod mishap;
 mod receipts;
 mod report;
 mod run;

@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 use crate::connection::Connection;
+use crate::error::Meaning;
 use crate::{BRANCHES, Error, FEE_ACCOUNTS, OPENING_BALANCE, Target, block_on, cores, pieces};
 
 const SCHEMA: &str = include_str!("../../../../benchmarks/payday/schema.sql");
@@ -73,7 +74,21 @@ pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
             let (table, count, rows) = batch.rows(options, &mut random);
             // Repeating a COPY of unknown outcome is harmless: accounts collide, history cancels
             // out.
-            let copy = async |connection: &mut Connection| connection.copy(table, &rows).await;
+            let mut may_have_committed = false;
+            let copy = async |connection: &mut Connection| {
+                let Err(error) = connection.copy(table, &rows).await else { return Ok(()) };
+                may_have_committed |= error.meaning() == Meaning::Lost;
+                match batch {
+                    Batch::Accounts(range)
+                        if may_have_committed
+                            && error.meaning() == Meaning::Duplicate
+                            && has_all(connection, range).await? =>
+                    {
+                        Ok(())
+                    }
+                    _ => Err(error),
+                }
+            };
             let outcome = options.target.persist(endpoint, copy).await;
             outcome.inspect_err(|_| next.store(batches.len(), Relaxed))?;
             progress.inc(count as u64);
@@ -90,11 +105,17 @@ pub fn load(options: &LoadOptions) -> Result<Duration, Error> {
     outcome.map(|()| progress.elapsed())
 }
 
+async fn has_all(connection: &mut Connection, range: &Range<i64>) -> Result<bool, Error> {
+    let Range { start, end } = range;
+    let count = format!("SELECT count(*) FROM accounts WHERE id > {start} AND id <= {end}");
+    Ok(connection.query_one(&count).await? == [i128::from(end - start)])
+}
+
 async fn create_tables(connection: &mut Connection) -> Result<(), Error> {
     connection
         .execute(
             "DROP TABLE IF EXISTS accounts, branches, fee_accounts, transfers, transfer_requests, \
-             history_plan, history_parts",
+             branch_notes, history_plan, history_parts",
         )
         .await?;
     for statement in SCHEMA.split_inclusive(";\n") {

@@ -13,6 +13,7 @@ use crate::audit::{read_books, read_transfers};
 use crate::client::{Client, Crew, GiveUp};
 use crate::connection::Connection;
 use crate::machines::{Line, Machines, share};
+use crate::mishap::{Mishap, NOTES_TABLE};
 use crate::receipts::Receipts;
 use crate::scenario::Bank;
 use crate::schedule::Schedule;
@@ -60,6 +61,13 @@ pub struct RunOptions {
     #[arg(long, env = "TIDEPOOL_SKEW", default_value_t = 5)]
     #[arg(value_parser = value_parser!(u32).range(..=100))]
     pub(crate) skew: u32,
+    /// Per cent of transfers that have a mishap; those that then fail count as refused
+    #[arg(long, env = "TIDEPOOL_MISHAPS", default_value_t = 0)]
+    #[arg(value_parser = value_parser!(u32).range(..=100))]
+    pub(crate) mishaps: u32,
+    /// Which mishaps those are [default: all]
+    #[arg(long, env = "TIDEPOOL_MISHAP", value_delimiter = ',', value_name = "KIND,...")]
+    pub(crate) mishap: Vec<Mishap>,
     /// Give each transfer an idempotency key, as the day scenario always does
     #[arg(long, env = "TIDEPOOL_IDEMPOTENCY_KEYS")]
     pub(crate) idempotency_keys: bool,
@@ -83,6 +91,9 @@ pub struct RunOptions {
     /// connection, and try again if that is safe]
     #[arg(long, env = "TIDEPOOL_GIVE_UP", value_name = "HOW")]
     pub(crate) give_up: Option<GiveUp>,
+    /// How long clients still wait once the time is over [default: up to two timeouts]
+    #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS")]
+    pub(crate) drain_seconds: Option<u32>,
     /// Audit only the transfers, for a bank whose accounts take minutes to read
     #[arg(long, env = "TIDEPOOL_BRIEF_AUDIT")]
     brief_audit: bool,
@@ -245,6 +256,9 @@ async fn prepare(options: &RunOptions, connection: &mut Connection) -> Result<Ba
     }
     if options.check_reads {
         freshness::create_counters(&options.target, connection).await?;
+    }
+    if options.mishaps > 0 {
+        connection.execute(NOTES_TABLE).await?;
     }
     if bank.has_keys {
         connection.execute(REQUESTS_TABLE).await?;

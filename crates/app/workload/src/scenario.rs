@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand_distr::Zipf;
 use serde::Serialize;
 
+use crate::mishap::Mishap;
 use crate::session::IdempotencyKey;
 use crate::work::{Transfer, Work};
 use crate::{BRANCHES, FEE_ACCOUNTS, OPENING_BALANCE, RunOptions};
@@ -55,6 +56,8 @@ pub(crate) struct Bank {
     pub has_keys: bool,
     hot_percent: u32,
     skew_percent: u32,
+    mishap_percent: u32,
+    mishaps: Vec<Mishap>,
     /// The accounts are divided into this many ranges, and a transfer stays within one.
     ranges: i64,
     /// Makes the busy accounts different ones in each run.
@@ -80,6 +83,8 @@ impl Bank {
             has_keys: options.idempotency_keys || options.scenario == Scenario::Day,
             hot_percent: options.hot,
             skew_percent: options.skew,
+            mishap_percent: options.mishaps,
+            mishaps: options.mishap.clone(),
             ranges,
             salt,
             payers: zipf(accounts / ranges)?,
@@ -135,6 +140,11 @@ impl Bank {
         } else if kind <= 2 * self.hot_percent {
             transfer.branch = 1 + (rank(random, self.branches) + shift * 127) % BRANCHES;
         }
+        let mishap = (random.random_ratio(self.mishap_percent, 100))
+            .then(|| Mishap::draw(&self.mishaps, random));
+        if mishap == Some(Mishap::Overdraft) {
+            transfer.amount += 1000 * OPENING_BALANCE;
+        }
         if day {
             let slot = random.random_range(0..RECENT_PAYERS);
             self.recent_payers[slot].store(transfer.source, Relaxed);
@@ -144,6 +154,7 @@ impl Bank {
             key: self.has_keys.then(|| IdempotencyKey(random.random())),
             reads_first: day && random.random_ratio(1, 10),
             hot: busy || transfer.fee > 0 || transfer.branch > 0,
+            mishap,
         }
     }
 

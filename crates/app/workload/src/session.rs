@@ -50,6 +50,7 @@ statements! {
     BEGIN = "BEGIN";
     BEGIN_REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
     COMMIT = "COMMIT";
+    ROLLBACK = "ROLLBACK";
     DEBIT = payday("UPDATE accounts SET balance = balance -");
     CREDIT = payday("UPDATE accounts SET balance = balance +");
     RECORD = payday("INSERT INTO transfers");
@@ -61,6 +62,9 @@ statements! {
     SET_BALANCE = "UPDATE accounts SET balance = $1 WHERE id = $2";
     READ_BALANCE = "SELECT balance FROM accounts WHERE id = $1";
     READ_STATEMENT = "SELECT id, dst, amount, at FROM transfers WHERE src = $1 ORDER BY id DESC LIMIT 10";
+    OPEN_BRANCH = "INSERT INTO branches VALUES ($1, 0)";
+    NOTE_BRANCH = "INSERT INTO branch_notes VALUES ($1, $2)";
+    DIVIDE = "SELECT 1 / $1::bigint";
     SUM_ACCOUNTS = "SELECT sum(balance) FROM accounts";
     SUM_FEES = "SELECT sum(balance) FROM fee_accounts";
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::Error;
+use crate::mishap::Mishap;
 use crate::session::*;
+use crate::{BRANCHES, Error};
 
 const NOTHING: &[i64] = &[];
 
@@ -52,6 +53,7 @@ pub(crate) enum Work {
         reads_first: bool,
         /// It writes one of the rows that many clients want.
         hot: bool,
+        mishap: Option<Mishap>,
     },
     Balance {
         account: i64,
@@ -80,16 +82,22 @@ impl Work {
         matches!(self, Work::Transfer { key: Some(_), .. })
     }
 
+    pub fn mishap(&self) -> Option<Mishap> {
+        if let Work::Transfer { mishap, .. } = self { *mishap } else { None }
+    }
+
     pub async fn attempt(&self, session: &mut Session, style: Style) -> Result<(), Error> {
         session.committing = false;
         match *self {
-            Work::Transfer { transfer, key, reads_first, .. } => {
+            Work::Transfer { transfer, key, reads_first, mishap, .. } => {
                 if key.is_some() {
                     session.prepare(&[&CLAIM_KEY]).await?;
                 }
                 match style {
-                    Style::Function if !reads_first => call(session, transfer, key).await,
-                    _ => post(session, transfer, key, reads_first, style).await,
+                    Style::Function if !reads_first && mishap.is_none() => {
+                        call(session, transfer, key).await
+                    }
+                    _ => post(session, transfer, key, reads_first, mishap, style).await,
                 }
             }
             Work::Balance { account } => {
@@ -129,6 +137,7 @@ async fn post(
     transfer: Transfer,
     key: Option<IdempotencyKey>,
     reads_first: bool,
+    mishap: Option<Mishap>,
     style: Style,
 ) -> Result<(), Error> {
     macro_rules! run {
@@ -142,6 +151,9 @@ async fn post(
     session.prepare(&[&BEGIN, &DEBIT, &CREDIT, &RECORD, &ADD_FEE, &ADD_TO_BRANCH, &COMMIT]).await?;
     if reads_first {
         session.prepare(&[&LOCK_BALANCE, &SET_BALANCE]).await?;
+    }
+    if mishap.is_some() {
+        session.prepare(&[&OPEN_BRANCH, &NOTE_BRANCH, &DIVIDE, &ROLLBACK]).await?;
     }
     run!(&BEGIN, NOTHING);
     if let Some(key) = key {
@@ -160,11 +172,26 @@ async fn post(
             run!(if change < 0 { &DEBIT } else { &CREDIT }, &[change.abs(), account]);
         }
     }
+    if mishap == Some(Mishap::MissingAccount) {
+        run!(&CREDIT, &[transfer.amount, -transfer.destination]);
+    }
     run!(&RECORD, &transfer.row());
+    let branch = 1 + transfer.destination % BRANCHES;
+    match mishap {
+        Some(Mishap::MissingBranch) => run!(&ADD_TO_BRANCH, &[transfer.amount, -branch]),
+        Some(Mishap::Duplicate) => run!(&OPEN_BRANCH, &[branch]),
+        Some(Mishap::MissingParent) => run!(&NOTE_BRANCH, &[transfer.destination, -branch]),
+        Some(Mishap::Error) => run!(&DIVIDE, &[0]),
+        _ => {}
+    }
     if transfer.fee > 0 {
         run!(&ADD_FEE, &[transfer.fee, transfer.fee_account]);
     } else if transfer.branch > 0 {
         run!(&ADD_TO_BRANCH, &[transfer.amount, transfer.branch]);
+    }
+    if mishap == Some(Mishap::Rollback) {
+        session.add(&ROLLBACK, NOTHING);
+        return session.send().await;
     }
     commit(session).await
 }

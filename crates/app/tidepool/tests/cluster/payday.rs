@@ -1,5 +1,10 @@
 //! The main job, at a small scale, driven by pgbench and by our own generator. Audits must pass.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
 use tidepool_testbed::{Background, Cluster, Ports, fail, repository, rows, succeed};
 
 use crate::{Load, TIDEPOOL, start, start_with_bank, words};
@@ -39,6 +44,7 @@ fn every_scenario(placement: &str) -> Cluster {
         "--scenario shifting --skew 50",
         "--scenario read-mostly --skew 90",
         "--scenario day",
+        "--hot 50 --skew 50 --mishaps 30",
     ] {
         Load::start(&cluster, &format!("--clients 12 --seconds 1 {case}")).finish();
     }
@@ -60,6 +66,47 @@ fn every_scenario_when_operations_travel() {
 #[test]
 fn every_scenario_with_adaptive_placement() {
     assert!(every_scenario("adaptive").metric("tidepool_commits_total") > 0.0);
+}
+
+/// Passes connections on, and breaks the first whose COPY has committed, in place of the answer.
+fn lose_one_answer(server: String) -> String {
+    static IS_LOST: AtomicBool = AtomicBool::new(false);
+    let door = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut client in door.incoming().flatten() {
+            let mut server = TcpStream::connect(&server).unwrap();
+            let (mut from, mut to) = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(count @ 1..) = server.read(&mut buffer) {
+                    let is_done = buffer[..count].windows(5).any(|it| it == b"COPY ");
+                    if is_done && !IS_LOST.swap(true, Relaxed) {
+                        break;
+                    }
+                    _ = client.write_all(&buffer[..count]);
+                }
+                _ = client.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_load_outlives_an_unknown_outcome_but_not_accounts_that_were_there() {
+    let cluster = start_with_bank("--nodes 1", 1000);
+    let load = |flags: String| {
+        let mut command = cluster.command(TIDEPOOL);
+        command.args(words(&format!("workload load {flags}")));
+        command
+    };
+    let proxy = lose_one_answer(format!("127.0.0.1:{}", cluster.port(0)));
+    succeed(&mut load(format!("--above 1000 --accounts 2000 --endpoints {proxy}")));
+    assert_eq!(rows(&mut cluster.connect(0), "SELECT count(*) FROM accounts"), ["2000"]);
+    let again = format!("--above 1000 --accounts 2000 --endpoints {}", cluster.endpoints());
+    assert!(fail(&mut load(again)).contains("23505"));
 }
 
 #[test]
