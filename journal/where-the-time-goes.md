@@ -135,3 +135,9 @@ The wait for the sequence grew from 3.2 ms to 23.8, as a ranked draw is a trip t
 2. Let `workload load` take a collision after an unknown outcome as success. Let `breakdown` stop after a failed load, write its record after each phase, and bound a drain.
 3. Find out why a load makes the stores fall silent, and why the evictions closed the cluster for 6 s.
 4. Then repeat this run, with both releases on the same machines. **Until then, nothing shows that the redesign is faster at the target's size.**
+
+
+## Twelve machines, beside `d6ca74a0`
+
+**The question.** Do 12 nodes carry 75,000 offered transfers a second with ordered ids, with a p50 and a p99 within 1.5 times the null program's? And is this build faster than `d6ca74a0` on the same machines?
+One machine can't say: its cores are full before that rate, once a delay is added, and its stand-in only imitates stolen time. The smallest cluster that can is 12 nodes of 4 cores, as in the first such run, with 3 stores and 4 loaders.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 930: 901 fixed, 9 refused, 7 left, 13 no bug.
+Of 932: 903 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -610,6 +610,7 @@ Of 930: 901 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`tidepool check` left a waiting session for each table that it gave up](check-left-its-sessions-waiting.md) | fixed |
 | stop | [`tidepool check` waited for ever behind a migration that waits for a prepared transaction](check-waited-behind-a-migration.md) | fixed |
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
+| stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
 
 ## plans
@@ -767,6 +768,7 @@ Of 930: 901 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [LOCK TABLE waited without bound for a dead node that could not be evicted](lock-table-waited-for-a-dead-node.md) | fixed |
 | stop | [After an upgrade, each login in turn waited a second for a prepared transaction](logins-queued-behind-an-upgrades-step.md) | fixed |
 | stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |
+| stop | [A few transfers that failed made all others queue](missing-rows-collapse-the-rate.md) | fixed |
 | stop | [A node whose path passed only small packets was never evicted](node-passes-only-small-frames.md) | fixed |
 | stop | [A few waiters made a convoy at a busy payer's row](one-waiter-slows-every-chain.md) | fixed |
 | stop | [An OR of two long ANDs was planned past any timeout](or-of-long-ands-was-planned-without-end.md) | fixed |

@@ -137,6 +137,9 @@ shortcuts! {
     /// Of stores: one that was written off returns though a peer is dead, and a spare takes a dead voter's place at once. That spares an operator's
     /// `accept-loss`. It is off until someone other than its author has tried to break it. See `journal/the-stores-register.md`.
     Register = register, OFF, Live;
+    /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does. Beside missing rows or refused
+    /// debits, busy rows keep several times their rate. It is off until someone other than its author has tried to break it. See `journal/second-guesses.md`.
+    SecondGuesses = second_guesses, OFF, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

@@ -123,6 +123,19 @@ impl Terms {
             })
     }
 
+    /// Whether `row` could not bear `other` however these end.
+    pub fn rule_out(&self, other: &Terms, row: &[u8]) -> bool {
+        self.set & other.relied_on == 0
+            && other.numbers.iter().any(|term| {
+                let reserved = self.find(term.column).map(|index| self.numbers[index]);
+                let (down, up) = reserved.map_or((0, 0), |it| (it.down, it.up));
+                field(row, term.column).and_then(Amount::of).is_some_and(|value| {
+                    value.units() + up + term.down < term.floor
+                        || value.units() + down + term.up > term.ceiling
+                })
+            })
+    }
+
     pub fn add(&mut self, other: &Terms) {
         (self.set, self.relied_on) = (self.set | other.set, self.relied_on | other.relied_on);
         for &term in &other.numbers {
@@ -193,6 +206,15 @@ mod tests {
     fn a_credit_that_may_yet_abort_funds_nothing() {
         let row = balance(10);
         assert!(!adding(1000, &row).admits(&adding(-11, &row), &row));
+    }
+
+    #[test]
+    fn a_debit_is_ruled_out_only_if_no_credit_in_progress_could_fund_it() {
+        let row = balance(10);
+        let mut reserved = adding(1000, &row);
+        reserved.add(&adding(-10, &row));
+        assert!(!reserved.rule_out(&adding(-1010, &row), &row));
+        assert!(reserved.rule_out(&adding(-1011, &row), &row));
     }
 
     #[test]

@@ -216,7 +216,9 @@ impl RowLocks {
                 let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
                 let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
                 if !self.admits(&terms, &row) {
-                    let depends = self.writers().any(|holder| holder.transaction != transaction);
+                    // A wait in vain would hold up all who come after it.
+                    let depends = self.writers().any(|holder| holder.transaction != transaction)
+                        && !self.reserved.rule_out(&terms, &row);
                     return (!depends || planted!(refuse_without_waiting))
                         .then_some(Outcome::Refused);
                 }

@@ -89,6 +89,11 @@ pub trait Engine {
     /// What the transaction's requests have cost so far.
     fn cost(&self, transaction: TransactionId) -> Cost;
 
+    /// After [`Reply::Refused`] to a few locks or claims: those whose premises were found wrong. Only a hint.
+    fn refused_rows(&self, _transaction: TransactionId) -> Vec<crate::RowKey> {
+        Vec::new()
+    }
+
     fn schema_version(&self) -> SchemaVersion;
 
     /// It may say no in vain. Costs no message.

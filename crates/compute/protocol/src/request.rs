@@ -164,6 +164,8 @@ pub enum Request {
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
     /// for its predecessors, and withdraws its forecasts. The reply is `Unlocked`.
     LeaveChains,
+    /// For one that will roll back: no commit is held for its rank any longer. It keeps its reservations, and may yet verify its premises.
+    ForgoRank,
     /// Gives up the rows that are provisional, so that the transaction can go on after a
     /// [`crate::EngineError::Cascade`]. The reply is `Unlocked`.
     Unfollow,
@@ -478,6 +480,8 @@ pub struct Commit {
     pub edits: Vec<(usize, tidepool_base::Edits)>,
     /// Rows that must exist, and are locked `KeyShare` along with the claims: foreign keys.
     pub required: Vec<RowKey>,
+    /// Keys that must have had no row since the transaction began. They are locked `Share` likewise.
+    pub missing: Vec<RowKey>,
     /// For SERIALIZABLE.
     pub reads: Option<ReadSet>,
     /// If its claims are refused, cancelled or deadlocked, the transaction stays open with the

@@ -147,6 +147,10 @@ impl Engine for Critical {
         critical(|| self.0.cost(transaction))
     }
 
+    fn refused_rows(&self, transaction: TransactionId) -> Vec<crate::RowKey> {
+        critical(|| self.0.refused_rows(transaction))
+    }
+
     fn schema_holds(&self, premise: &crate::SchemaPremise) -> bool {
         critical(|| self.0.schema_holds(premise))
     }

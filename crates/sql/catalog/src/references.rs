@@ -450,7 +450,16 @@ impl CatalogSession {
         {
             return Ok(None);
         }
-        if link.children(transaction, reference).lock_next(LockMode::KeyShare).await?.is_none() {
+        // The child that it has just written is nearly always at hand. A search may have to read the whole table.
+        let mut has_own_child = false;
+        if *cause == Cause::ChildWritten {
+            for row in transaction.some_own_rows(link.child.tree) {
+                has_own_child |= link.matching(&row, reference)?.is_some();
+            }
+        }
+        if !has_own_child
+            && link.children(transaction, reference).lock_next(LockMode::KeyShare).await?.is_none()
+        {
             return Ok(None);
         }
         let catalog = self.last_seen();

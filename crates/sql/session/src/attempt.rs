@@ -18,10 +18,11 @@ const MAX_CHASES: u8 = 32;
 /// The same, because a predecessor in a chain didn't commit, or DDL came. After that it guesses no more.
 const MAX_CASCADES: u8 = 8;
 
-/// A wrong guess adds this much doubt to the transaction's first statement, and each run takes one
-/// away. So a statement that always guesses wrong ends up guessing only one time in this many.
+/// A wrong guess adds this much doubt to the transaction's first statement, each run takes one away, and a right guess all.
+/// So a statement that always guesses wrong ends up guessing only one time in this many. No other stops: that would make
+/// all of a thread's clients lock their rows for the misses of a few.
 const DOUBT_PER_MISS: u8 = 16;
-const MAX_DOUBT_TO_SPECULATE: u8 = 3 * DOUBT_PER_MISS;
+const MAX_DOUBT_TO_SPECULATE: u8 = 7 * DOUBT_PER_MISS;
 
 #[derive(Default)]
 pub(crate) struct Attempt {
@@ -94,6 +95,11 @@ impl Attempt {
         self.guesser.is_some()
     }
 
+    /// For an attempt that is over.
+    pub fn acquit_guesser(&self) {
+        self.guesser.iter().for_each(|it| it.doubt.set(0));
+    }
+
     /// [`Self::should_start`], for a statement of a transaction that has had others.
     pub fn should_resume(&mut self, statement: &Rc<Parsed>) -> bool {
         std::mem::take(&mut self.is_resuming) && self.should_start(statement)
@@ -164,6 +170,7 @@ impl Attempt {
         cause: &SqlError,
     ) {
         self.has_failed_late = false;
+        let has_suspects = transaction.is_some_and(Transaction::take_news_of_suspects);
         if let Some(script) = transaction.and_then(Transaction::take_script) {
             mark!(rerun_after_a_rehearsal);
             self.script = Some(script);
@@ -183,6 +190,9 @@ impl Attempt {
                 Some(cause) if may_guess_again(cause) => self.cascades += 1,
                 _ => self.hidden_aborts += 1,
             }
+        } else if has_suspects && cause.engine == Some(EngineError::Rerun) {
+            mark!(rerun_with_a_suspect);
+            self.script = None;
         } else {
             mark!(rerun_after_a_wrong_premise);
             self.has_missed = true;

@@ -336,6 +336,9 @@ impl Session {
     }
 
     async fn control_rarely(&mut self, statement: &ast::TransactionStmt) -> Result<Outcome> {
+        if statement.kind() == Kind::TransStmtRollback {
+            self.verify_for_rollback().await?;
+        }
         self.make_final().await?;
         let name = &statement.savepoint_name;
         match statement.kind() {

@@ -108,10 +108,19 @@ impl Session {
         Ok(verified)
     }
 
+    /// Nothing but the rollback of the whole transaction may follow.
+    pub(crate) async fn verify_for_rollback(&self) -> Result<()> {
+        match self.transaction.as_ref().filter(|it| self.can_rerun() && it.is_unverified()) {
+            Some(it) => Ok(self.alarm.watch(Box::pin(it.verify_for_rollback()).as_mut()).await?),
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn end_attempt(&mut self) {
         if self.attempt.rerun_point.is_some() {
             self.gate.set_can_rerun(false);
             self.unmark();
+            self.attempt.acquit_guesser();
             self.attempt = Attempt::default();
             self.alarm.has_waited.set(false);
         }
@@ -126,6 +135,11 @@ impl Session {
 
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
+        let is_last_word = error.engine.is_none() && self.subtransactions.is_empty();
+        let error = match is_last_word {
+            true => self.verify_for_rollback().await.err().unwrap_or(error),
+            false => error,
+        };
         let error = self.vouch_for_error(error).await;
         self.recall_committed_part();
         if is_fatal(self.transaction.as_ref(), &error) || self.request.is_refused_by(&error) {

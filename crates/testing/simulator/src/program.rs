@@ -78,6 +78,7 @@ pub trait Program {
     fn schema_version(&mut self, thread: usize) -> SchemaVersion;
     fn is_crowded(&mut self, thread: usize, row: &tidepool_txn::RowKey) -> bool;
     fn cost(&mut self, thread: usize, id: TransactionId) -> Cost;
+    fn refused_rows(&mut self, thread: usize, id: TransactionId) -> Vec<tidepool_txn::RowKey>;
     fn has_lost(&mut self, thread: usize, other: Incarnation) -> bool;
     /// For what only a whole shard does.
     fn whole_shard(&mut self, _thread: usize) -> Option<&mut tidepool_node::Shard> {

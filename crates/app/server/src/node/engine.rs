@@ -98,6 +98,10 @@ impl Engine for LocalEngine {
         self.hub.core.lock().shard.cost(transaction)
     }
 
+    fn refused_rows(&self, transaction: TransactionId) -> Vec<tidepool_txn::RowKey> {
+        self.hub.core.lock().shard.refused_rows(transaction)
+    }
+
     fn schema_holds(&self, premise: &tidepool_txn::SchemaPremise) -> bool {
         self.hub.core.lock().shard.schema_holds(premise)
     }

@@ -98,6 +98,7 @@ mod rights;
 mod rotation;
 mod round_trip;
 mod schema;
+mod second_guesses;
 mod sequences;
 mod short_queries;
 mod shortages;

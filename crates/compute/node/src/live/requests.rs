@@ -93,6 +93,10 @@ impl LiveShard {
         self.transactions.get(id.number).map_or(Cost::default(), |transaction| transaction.cost)
     }
 
+    pub fn refused_rows(&self, id: TransactionId) -> Vec<tidepool_protocol::RowKey> {
+        self.transactions.get(id.number).map_or(Vec::new(), |it| it.refused_rows.to_vec())
+    }
+
     pub fn schema_holds(&self, premise: &SchemaPremise) -> bool {
         self.services.table_locks.schema_holds(premise)
     }

@@ -137,6 +137,11 @@ impl Shard {
         live.map_or(Cost::default(), |live| live.cost(transaction))
     }
 
+    pub fn refused_rows(&self, transaction: TransactionId) -> Vec<tidepool_protocol::RowKey> {
+        let live = self.live().filter(|live| live.incarnation() == transaction.node);
+        live.map_or(Vec::new(), |live| live.refused_rows(transaction))
+    }
+
     pub fn schema_holds(&self, premise: &SchemaPremise) -> bool {
         let version = premise.version.wrapping_sub(self.earlier_schema_versions);
         let own = SchemaPremise { version, ..premise.clone() };

@@ -33,6 +33,8 @@ use crate::transactions::{Transaction, Work, index_of, ticket_at};
 const LEAST_BULK_LOCKS: usize = 256;
 /// What the rows of one request's locks may come to. Each has an equal share.
 const MOST_FETCHED_BYTES: usize = 32 << 20;
+/// A larger request is a batch, of which a second run would only find more to be wrong.
+const MOST_ITEMS_TO_NAME_REFUSALS: usize = 64;
 const MAX_WITHDRAWALS: u32 = 6;
 /// After a wait, waves start small again: a wave may be mostly given back.
 const WAVE_AFTER_WAIT: usize = 16;
@@ -64,6 +66,8 @@ pub struct Item {
     behind: Option<u32>,
     /// Whether its owner has answered [`Outcome::TurnedAway`].
     is_turned_away: bool,
+    /// Whether its owner's answer was not what its premise expects.
+    is_disproved: bool,
     state: State,
 }
 
@@ -83,6 +87,7 @@ impl Item {
             since: None,
             behind: None,
             is_turned_away: false,
+            is_disproved: false,
             gap: None,
             is_mark: false,
             state: State::Unasked,
@@ -669,6 +674,12 @@ impl Transaction {
         {
             item.behind = None;
         }
+        item.is_disproved = match (&outcome, &item.want.premise) {
+            (Outcome::Granted(Some(it)), Premise::FetchUnlessTaken) => it.row.is_some(),
+            (Outcome::Granted(Some(it)), _) => it.row.is_none(),
+            (Outcome::Released, _) => item.is_disproved,
+            (outcome, _) => matches!(outcome, Outcome::Refused),
+        };
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.premise {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
@@ -910,6 +921,9 @@ impl Transaction {
             return;
         }
         self.drop_acquisition(shard, &acquisition);
+        let is_few = acquisition.items.len() <= MOST_ITEMS_TO_NAME_REFUSALS;
+        let disproved = acquisition.items.iter().filter(|it| it.is_disproved && is_few);
+        self.refused_rows = disproved.map(|it| it.row.clone()).collect();
         let reply = match acquisition.stop.take().expect("it was told to stop") {
             Ok(Reply::Refused) if acquisition.items.iter().any(|item| item.is_turned_away) => {
                 let awaited = acquisition.awaited();

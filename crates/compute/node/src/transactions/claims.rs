@@ -21,7 +21,7 @@ pub struct Terms {
     pub began: Timestamp,
 }
 
-/// In the order of the writes, and then the rows that are required.
+/// In the order of the writes, and then the rows that are required or missing.
 pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> Vec<Item> {
     let is_brief = terms.is_brief;
     let may_have_gaps = is_brief && commit.writes.len() >= least_rows_per_gap;
@@ -49,6 +49,8 @@ pub fn claims(commit: &mut Commit, terms: Terms, least_rows_per_gap: usize) -> V
     let required = commit.required.drain(..);
     items
         .extend(required.map(|row| Item::new(row, LockMode::KeyShare, Premise::Present, is_brief)));
+    let free = |row| Item::new(row, LockMode::Share, Premise::AbsentSince(terms.began), is_brief);
+    items.extend(commit.missing.drain(..).map(free));
     items
 }
 

@@ -73,7 +73,7 @@ pub struct Committing {
     pub(super) places: Vec<Place>,
     /// While its intents are on their way: where each leaf's were sent (`spilling.rs`).
     pub(super) landing: Vec<Incarnation>,
-    /// The last `required` of these are on rows that only have to exist.
+    /// The last `required` of these are on rows that only have to exist, or to be missing.
     claims: Vec<Item>,
     required: usize,
     /// Of the claims that it has waived.

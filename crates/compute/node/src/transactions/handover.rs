@@ -277,7 +277,10 @@ fn is_unhindered(commit: &Commit) -> bool {
             (Premise::Held | Premise::Mark, _) | (Premise::Any, Change::Put(_))
         )
     };
-    commit.required.is_empty() && commit.reads.is_none() && commit.writes.iter().all(is_free)
+    commit.required.is_empty()
+        && commit.missing.is_empty()
+        && commit.reads.is_none()
+        && commit.writes.iter().all(is_free)
 }
 
 impl Transaction {

@@ -124,6 +124,8 @@ pub struct Transaction {
     /// Of its latest request.
     proviso: Proviso,
     pub cost: Cost,
+    /// See [`tidepool_protocol::Engine::refused_rows`].
+    pub refused_rows: Box<[tidepool_protocol::RowKey]>,
 
     // Its parts. None of them sees the transaction or its work.
     pub tickets: Tickets,
@@ -161,6 +163,7 @@ impl Transaction {
             is_queued: false,
             proviso: Proviso::default(),
             cost: Cost::default(),
+            refused_rows: Box::default(),
             tickets: Tickets::new(id),
             role: Role::default(),
             watch: Default::default(),
@@ -308,6 +311,7 @@ impl Transaction {
             Request::Reserve { row, increment, is_exclusive } => {
                 self.start_reserve(shard, row, increment, is_exclusive)
             }
+            Request::ForgoRank => self.reply(shard, Ok(Reply::Noted)),
             Request::LeaveChains => {
                 self.chains.withdraw_all(shard, &mut self.tickets);
                 self.reply(shard, Ok(Reply::Unlocked));

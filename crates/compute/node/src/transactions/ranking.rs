@@ -91,6 +91,8 @@ pub enum Ranking {
     },
     /// It can't commit.
     Lost,
+    /// See [`Request::ForgoRank`].
+    Forgone,
 }
 
 impl Ranking {
@@ -161,7 +163,7 @@ impl Ranking {
     /// The next coordinator knows of no rank. After an eviction, no owner knows which reservations were ranked either.
     pub fn enter_epoch(&mut self, is_new_era: bool) {
         match self {
-            Ranking::None | Ranking::Announced { .. } => {}
+            Ranking::None | Ranking::Announced { .. } | Ranking::Forgone => {}
             Ranking::Sharing(_) if !is_new_era => {}
             _ if planted!(sql_rank_outlives_epoch) => *self = Ranking::None,
             _ => {
@@ -235,6 +237,10 @@ impl Transaction {
     pub fn admit_in_rank(&mut self, shard: &mut Services, request: &Request) -> bool {
         match (&mut self.ranking, request) {
             (Ranking::None, _)
+            | (
+                Ranking::Forgone,
+                Request::Acquire(_) | Request::TryAcquire(_) | Request::Glance(_),
+            )
             | (Ranking::Sharing(_), Request::Sequence(_, SequenceCall::Draw(_)))
             | (Ranking::Ranked { .. }, Request::Commit(_)) => {}
             (Ranking::Announced { .. }, Request::Acquire(locks) | Request::TryAcquire(locks))
@@ -254,6 +260,10 @@ impl Transaction {
                     self.early_draw.ask(shard, &mut self.tickets, early, draw.clone());
                 }
                 self.ranking = Ranking::Sharing(draw);
+            }
+            (_, Request::ForgoRank) => {
+                self.ranking.end(shard);
+                self.ranking = Ranking::Forgone;
             }
             (_, Request::LeaveChains) => self.ranking.end(shard),
             _ => {

@@ -63,7 +63,8 @@ impl Database {
 
     /// Unless it commits, it keeps none of the locks that it takes.
     pub(super) fn try_commit(&mut self, id: TransactionId, commit: &Commit) -> Result<Reply, Stop> {
-        let rows = || commit.writes.iter().map(|write| &write.row).chain(&commit.required);
+        let checked = || commit.required.iter().chain(&commit.missing);
+        let rows = || commit.writes.iter().map(|write| &write.row).chain(checked());
         let before: Vec<usize> = rows().map(|row| self.holders(row).count()).collect();
         self.commit(id, commit).inspect_err(|stop| {
             if matches!(stop, Stop::Failed(EngineError::DefinitionsChanged)) {
@@ -139,6 +140,11 @@ impl Database {
                 return Err(Stop::Refused);
             }
             self.lock(id, row, LockMode::KeyShare)?.row.ok_or(Stop::Refused)?;
+        }
+        for row in &commit.missing {
+            if !self.lock(id, row, LockMode::Share).is_ok_and(|it| it.row.is_none()) {
+                return Err(Stop::Refused);
+            }
         }
         if commit.schema.as_ref().is_some_and(|it| it.version != self.schema_version) {
             // As on a node, new keys are not kept for the next run, which would leave a gap in their sequence.

@@ -475,7 +475,7 @@ impl Database {
             }
             // Nothing here loses a prepared transaction's locks, so its record need not list them.
             Request::Holdings => Reply::Holdings(Box::default()),
-            Request::DrawEarly(_) | Request::DiscardDraw => Reply::Noted,
+            Request::DrawEarly(_) | Request::DiscardDraw | Request::ForgoRank => Reply::Noted,
             Request::Rank { .. } => Reply::Refused,
             Request::Sequence(sequence, call) => {
                 let dispenser = self.dispenser.get_or_insert(Dispenser::new(Default::default()));

@@ -17,6 +17,7 @@ use super::inheritance::Inheritance;
 use super::premises::Premises;
 use super::ranking::RankNotes;
 use super::rehearsal::Staging;
+use super::second_guess::Sightings;
 use super::waits::Waits;
 use super::{Gate, Isolation, Result, Savepoint, State, Transaction};
 use crate::{EngineError, Request};
@@ -45,6 +46,7 @@ pub(super) struct Attempt {
     pub rank_notes: RankNotes,
     pub increment_habits: IncrementHabits,
     pub inheritance: Inheritance,
+    pub sightings: Sightings,
     steps: u32,
 }
 

@@ -125,6 +125,10 @@ impl Draws {
         self.habit = None;
     }
 
+    pub fn habit(&self) -> Option<Rc<DrawingHabit>> {
+        self.habit.clone()
+    }
+
     pub fn has_spare_values(&self) -> bool {
         self.spare.iter().any(|(run, _)| run.values.count > 0)
     }
@@ -250,7 +254,7 @@ impl Transaction {
             ..LEAST_STREAK => 1,
             _ => streak.min(MOST_VALUES_PER_DRAW),
         };
-        let (draw, habit) = (Draw { sequence, most }, self.state().attempt.draws.habit.clone());
+        let (draw, habit) = (Draw { sequence, most }, self.state().attempt.draws.habit());
         let habit = habit.filter(|_| self.state().is_fit_to_rank());
         if let Some(habit) = &habit
             && self.share_for_draw(&habit.ranking, draw).await?

@@ -37,6 +37,9 @@ impl Transaction {
         {
             self.leave_chains().await?;
         }
+        if self.state().attempt.premises.findings.has_unfit() {
+            self.fail(EngineError::Rerun);
+        }
         if self.state().has_taken {
             Box::pin(self.own_up_to_taken_rows()).await;
         }
@@ -60,7 +63,14 @@ impl Transaction {
 
     async fn send_commit(&self, commit: Result<Option<Commit>>, leaves_locks: bool) -> Result<()> {
         let outcome = match commit {
-            Ok(Some(commit)) => self.explain_refusal(self.request(Request::Commit(commit)).await),
+            Ok(Some(commit)) => {
+                let outcome = self.request(Request::Commit(commit)).await;
+                if outcome == Ok(Reply::Refused) {
+                    let refused = self.0.engine.refused_rows(self.0.id);
+                    self.state().suspect(refused);
+                }
+                self.explain_refusal(outcome)
+            }
             Ok(None) => Ok(Reply::Committed),
             Err(error) => Err(error),
         };
@@ -96,7 +106,11 @@ impl Transaction {
     fn take_commit(&self) -> Result<Option<Commit>> {
         let mut state = self.usable_state()?;
         self.end_staging(&mut state)?;
-        let is_untouched = state.buffer.slots().is_empty() && state.buffer.written_bytes() == 0;
+        let mut missing = state.attempt.premises.findings.missing.clone();
+        missing.retain(|_| !planted!(sql_findings_not_checked));
+        let is_untouched = state.buffer.slots().is_empty()
+            && state.buffer.written_bytes() == 0
+            && missing.is_empty();
         if is_untouched && state.spill.is_none() && !state.table_locks.has_closed() {
             return Ok(None);
         }
@@ -105,7 +119,7 @@ impl Transaction {
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let may_stay = state.attempt.midway.is_some() || state.attempt.waits.has_assumed();
-        let is_tentative = may_stay && state.attempt.premises.has_rows();
+        let is_tentative = may_stay && (state.attempt.premises.has_rows() || !missing.is_empty());
         if state.escrow.has_reserved() && state.attempt.premises.schema().is_some() {
             let State { attempt, buffer, .. } = &mut *state;
             attempt.inheritance.note_reservations(buffer.slots());
@@ -121,6 +135,7 @@ impl Transaction {
         writes.extend(events);
         if writes.is_empty()
             && required.is_empty()
+            && missing.is_empty()
             && !holds_locks
             && !state.table_locks.has_closed()
         {
@@ -136,6 +151,7 @@ impl Transaction {
             writes,
             edits,
             required,
+            missing,
             reads,
             is_tentative,
             never_waits: is_tentative && state.attempt.waits.has_assumed(),

@@ -19,6 +19,7 @@ use tidepool_base::{mark, planted};
 use super::attempt::Attempt;
 use super::buffer::Slot;
 use super::ranking::Ranking;
+use super::second_guess::Suspects;
 use super::settling::Sequel;
 use super::{Result, Shared, Transaction};
 use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise};
@@ -63,6 +64,7 @@ pub struct Gate {
     can_rerun: Cell<bool>,
     /// If the last run was sent back from a wait (`waits.rs`): how many keys it had touched by then.
     pub(super) sent_back_after: Cell<Option<usize>>,
+    pub(super) suspects: RefCell<Suspects>,
     /// The last that it has admitted.
     transaction: RefCell<Weak<Shared>>,
     reliance: Option<Box<dyn Fn() -> Reliance>>,
@@ -83,6 +85,9 @@ impl Gate {
     pub fn set_can_rerun(&self, can_rerun: bool) {
         self.can_rerun.set(can_rerun);
         self.sent_back_after.set(self.sent_back_after.get().filter(|_| can_rerun));
+        if !can_rerun {
+            self.suspects.take();
+        }
     }
 
     pub fn can_rerun(&self) -> bool {
@@ -234,7 +239,8 @@ impl Transaction {
     /// Turns all premises into locks, and waits for all predecessors.
     pub(super) async fn verify(&self) -> Result<()> {
         let is_ranked = self.state().attempt.premises.ranking != Ranking::None;
-        if self.state().attempt.staging.is_staged() || is_ranked {
+        let has_findings = !self.state().attempt.premises.findings.is_empty();
+        if self.state().attempt.staging.is_staged() || is_ranked || has_findings {
             self.state().note_detour();
             return Err(self.fail(EngineError::Rerun));
         }

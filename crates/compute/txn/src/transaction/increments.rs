@@ -130,6 +130,7 @@ impl Transaction {
             }
             if count == 0
                 && state.may_assume_rows()
+                && !state.is_suspect(row)
                 && !state.attempt.inheritance.would_count_twice(row)
             {
                 let change = Change::Edit(increment.edits.clone());

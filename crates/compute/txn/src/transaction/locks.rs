@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
+use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, mark, planted};
 
 use super::buffer::Slot;
 use super::settling::{Sequel, Wanted};
@@ -179,7 +179,14 @@ impl Transaction {
         {
             let mut state = self.usable_state()?;
             let position = state.buffer.touch(row)?;
-            if state.attempt.may_assume() && state.buffer.slot(position).is_blank() {
+            if state.is_suspect(row) && state.buffer.slot(position).is_blank() {
+                if state.must_not_ask() && state.may_assume_opposite(row) {
+                    mark!(second_run_assumes_a_duplicate);
+                    state.buffer.slot(position).required_at = state.buffer.take_step();
+                    state.assume(position, Premise::Present);
+                    return Ok(false);
+                }
+            } else if state.attempt.may_assume() && state.buffer.slot(position).is_blank() {
                 // Values that are left over were drawn ahead of this key's lock.
                 let is_late = state.attempt.draws.has_spare_values();
                 state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
@@ -211,7 +218,9 @@ impl Transaction {
     /// Whether [`Self::insert`] would assume that this key is free.
     pub fn will_assume_free(&self, row: &RowKey) -> bool {
         let state = self.state();
-        state.attempt.may_assume() && state.buffer.find(row).is_none_or(Slot::is_blank)
+        state.attempt.may_assume()
+            && state.buffer.find(row).is_none_or(Slot::is_blank)
+            && !state.is_suspect(row)
     }
 
     /// For a key that [`Self::insert`] has found taken. If a SERIALIZABLE transaction had looked in
@@ -243,7 +252,12 @@ impl Transaction {
     ) -> Result<Option<bool>> {
         let mut state = self.usable_state()?;
         let position = state.buffer.touch(row)?;
-        let (may_assume, now) = (state.may_assume_rows(), state.buffer.take_step());
+        let is_suspect = state.is_suspect(row);
+        if is_suspect && state.must_not_ask() && state.may_assume_opposite(row) {
+            state.assume_missing(row);
+            return Ok(Some(false));
+        }
+        let (may_assume, now) = (state.may_assume_rows() && !is_suspect, state.buffer.take_step());
         let has_awaited = state.awaited.has_any_in(row.tree);
         let slot = state.buffer.slot(position);
         if let Some((_, change)) = slot.newest() {

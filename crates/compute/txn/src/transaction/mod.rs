@@ -33,6 +33,7 @@ mod requests;
 mod reserved;
 mod savepoints;
 mod scanner;
+mod second_guess;
 mod settling;
 mod spill;
 mod table_locks;
@@ -322,6 +323,9 @@ impl Transaction {
         let mut state = self.usable_state()?;
         let position = state.buffer.touch(row)?;
         assert!(!state.buffer.slot(position).is_increment(), "an incremented row needs a lock");
+        if state.has_only_seen(position) {
+            return Err(*state.failure.get_or_insert(EngineError::Rerun));
+        }
         state.write(position, change)
     }
 
@@ -330,6 +334,17 @@ impl Transaction {
         let state = &mut *self.state();
         state.spill.as_ref().is_some_and(|spill| spill.has_touched(tree))
             || state.buffer.range(tree, &Default::default()).next().is_some()
+    }
+
+    /// The first few of the rows that it has put into a tree. It costs no request, and so waits for no premise.
+    pub fn some_own_rows(&self, tree: TreeId) -> Vec<Row> {
+        const MOST_KEYS: usize = 64;
+        let put = |slot: &buffer::Slot| match slot.newest()? {
+            (_, Change::Put(row)) => Some(row.clone()),
+            _ => None,
+        };
+        let (state, all) = (&mut *self.state(), Default::default());
+        state.buffer.range(tree, &all).take(MOST_KEYS).filter_map(|(_, slot)| put(slot)).collect()
     }
 
     /// For a key that it has locked: the row that it has put there, if there was no committed one.

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use super::buffer::Buffer;
 use super::following::Chaining;
 use super::ranking::Ranking;
+use super::second_guess::Findings;
 use crate::{Premise, Reliance, SchemaPremise};
 
 /// How long it may go on working before its premises are verified. A wrong one may lead it into a loop that never ends.
@@ -20,6 +21,7 @@ pub(super) struct Premises {
     has_increment: bool,
     pub chain: Chaining,
     pub ranking: Ranking,
+    pub findings: Findings,
     schema: Option<(SchemaPremise, Instant)>,
     keeps_locks: bool,
     is_statement_early: bool,
@@ -38,7 +40,7 @@ impl Premises {
     }
 
     pub fn is_unverified(&self) -> bool {
-        self.has_rows() || self.is_ahead_of_commits()
+        self.has_rows() || self.is_ahead_of_commits() || !self.findings.is_empty()
     }
 
     /// Whether it has a row whose earlier writers may have yet to commit.

@@ -46,6 +46,12 @@ impl RankingHabit {
         self.trust.update(|trust| (trust + more).clamp(-TRUST_LIMIT, TRUST_LIMIT));
     }
 
+    pub fn is_trusted(&self) -> bool {
+        self.trust.get() >= TRUST_NEEDED
+            || Shortcut::SeemBusy.is_on()
+            || Shortcut::SeemCrowded.is_on()
+    }
+
     fn later_draws(&self, first: TreeId) -> Vec<Draw> {
         self.later_draws.borrow().get(&first).cloned().unwrap_or_default()
     }
@@ -130,6 +136,11 @@ impl State {
         }
     }
 
+    /// Whether any request but a draw or the commit would now be a detour.
+    pub(super) fn is_past_rankable_draw(&self) -> bool {
+        self.attempt.rank_notes.watch.is_some() || self.attempt.premises.ranking != Ranking::None
+    }
+
     /// Its second run, if a later draw has found no stock, says nothing about its habit.
     pub(super) fn stop_watching(&mut self) {
         self.attempt.rank_notes.watch = None;
@@ -163,10 +174,8 @@ impl State {
 impl Transaction {
     /// Settles the premises for a draw by sharing the rows. Says whether it has.
     pub(super) async fn share_for_draw(&self, habit: &RankingHabit, draw: Draw) -> Result<bool> {
-        let is_pretended = Shortcut::SeemBusy.is_on() || Shortcut::SeemCrowded.is_on();
-        let is_trusted = habit.trust.get() >= TRUST_NEEDED || is_pretended;
         let rank = || Request::Rank { early: Some(draw), later: habit.later_draws(draw.sequence) };
-        if !is_trusted || self.request_raw(rank()).await? != Reply::Noted {
+        if !habit.is_trusted() || self.request_raw(rank()).await? != Reply::Noted {
             return Ok(false);
         }
         let mark_sharing = |is_sharing| {

@@ -21,7 +21,10 @@ fn may_go_ahead(request: &Request) -> bool {
         Request::Unlock(_) | Request::Weaken(_) | Request::Accompany(_) | Request::Attach(_) => {
             true
         }
-        Request::DrawEarly(_) | Request::DiscardDraw | Request::Rank { .. } => true,
+        Request::DrawEarly(_)
+        | Request::DiscardDraw
+        | Request::Rank { .. }
+        | Request::ForgoRank => true,
         _ => false,
     }
 }
@@ -112,6 +115,7 @@ impl Transaction {
         if is_interruptible {
             interrupt.check()?;
         }
+        self.state().attempt.sightings.latest = None;
         self.state().attempt.draws.note_request(&request);
         let proviso = match &request {
             Request::Acquire(needs) => self.proviso_for(needs),

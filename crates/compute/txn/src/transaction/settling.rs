@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tidepool_base::{Increment, Timestamp};
 
 use super::{Result, State, Transaction};
-use crate::{EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request};
+use crate::{EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey};
 
 /// What comes after the assumptions are settled.
 #[derive(PartialEq, Eq)]
@@ -16,6 +16,8 @@ pub(super) enum Sequel {
     Read,
     /// A draw, and then only the commit: see `ranking.rs`.
     RankedDraw,
+    /// Nothing: see `second_guess.rs`.
+    Rollback,
     /// A [`Premise::Incumbent`] on each of these, which can share the request.
     Lock(SmallVec<[Wanted; 1]>),
 }
@@ -30,6 +32,11 @@ pub(super) struct Wanted {
 impl Transaction {
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
+        if sequel != Sequel::Rollback && self.state().attempt.premises.findings.has_unfit() {
+            return Err(self.fail(EngineError::Rerun));
+        }
+        // A second run that is to answer an open transaction could verify no finding.
+        let names_suspects = sequel != Sequel::Unknown;
         let is_plain =
             matches!(sequel, Sequel::Lock(_)) && !self.state().attempt.staging.is_staged();
         let expected =
@@ -38,7 +45,7 @@ impl Transaction {
             Box::pin(self.request_raw(Request::DrawEarly(sequence))).await?;
         }
         let rest = match sequel {
-            Sequel::Lock(_) | Sequel::RankedDraw => None,
+            Sequel::Lock(_) | Sequel::RankedDraw | Sequel::Rollback => None,
             Sequel::Read => Some(Sequel::Read),
             Sequel::Unknown => Some(Sequel::Unknown),
         };
@@ -69,7 +76,14 @@ impl Transaction {
         };
         let answers = match reply {
             Ok(Reply::Locked(answers)) => answers,
-            Ok(Reply::Refused) => return Ok(false),
+            Ok(Reply::Refused) => {
+                let (refused, state) = (self.0.engine.refused_rows(self.0.id), self.state());
+                let is_assumed = |row: &RowKey| {
+                    names_suspects && state.buffer.find(row).is_some_and(|it| it.premise.is_some())
+                };
+                state.suspect(refused.into_iter().filter(is_assumed));
+                return Ok(false);
+            }
             Ok(Reply::Unranked) => return Err(EngineError::WouldWait),
             Ok(reply) => unreachable!("{reply:?} to locks"),
             Err(EngineError::WouldWait) => {
@@ -88,7 +102,13 @@ impl Transaction {
         for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
             let mut state = self.state();
             match (mode, answer) {
-                (Some(mode), Some(locked)) => all_hold &= state.record_lock(position, mode, locked),
+                (Some(mode), Some(locked)) => {
+                    let holds = state.record_lock(position, mode, locked);
+                    if !holds && names_suspects {
+                        state.suspect([state.buffer.slots()[position].row.clone()]);
+                    }
+                    all_hold &= holds;
+                }
                 (Some(mode @ LockMode::NoKeyUpdate), None) => {
                     let absent = LockedRow { row: None, changed: Timestamp::ZERO };
                     all_hold &= state.record_lock(position, mode, absent);
@@ -157,7 +177,7 @@ impl State {
     fn needs(&mut self, sequel: Sequel) -> (SmallVec<[usize; 8]>, Vec<KeyLock>) {
         // A reservation is passed on sooner than a lock, but must become one before it is read. A
         // place in a chain is passed on sooner still.
-        let shares = sequel == Sequel::RankedDraw;
+        let shares = matches!(sequel, Sequel::RankedDraw | Sequel::Rollback);
         let follows = self.may_follow() && sequel != Sequel::Unknown && !shares;
         let reserves = sequel != Sequel::Read && !follows;
         let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };

@@ -148,7 +148,8 @@ impl Attempt {
     pub(super) fn is_far_ahead(&self) -> bool {
         let Attempt { premises, waits, .. } = self;
         let has_done_more = waits.has_asked || waits.is_unrepeatable || premises.schema().is_some();
-        premises.rows().len() > usize::from(!has_done_more) && self.may_be_sent_back()
+        (premises.rows().len() > usize::from(!has_done_more) || !premises.findings.is_empty())
+            && self.may_be_sent_back()
     }
 
     fn may_be_sent_back(&self) -> bool {

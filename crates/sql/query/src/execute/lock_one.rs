@@ -114,6 +114,12 @@ pub(super) async fn lock_if_matching(
     at: &RowKey,
     candidate: &mut impl Candidate,
 ) -> Result<Finding> {
+    if let Some(seen) = candidate.view().transaction().take_sighting(at) {
+        return Ok(match seen {
+            Some(seen) if Box::pin(candidate.matches(at, &seen)).await? => Finding::Row(seen),
+            _ => Finding::Nothing,
+        });
+    }
     let (target, view) = (&lock.targets[0], candidate.view());
     let is_read_committed = view.transaction().isolation() == Isolation::ReadCommitted;
     let may_wait = target.wait == WaitPolicy::Wait && is_read_committed;

@@ -175,6 +175,9 @@ impl Shortcut {
                 else {
                     return Ok(false);
                 };
+                if row.index.is_none() && transaction.foresee_refusal(&at, &increment).await? {
+                    return Ok(false);
+                }
                 habit.iter().for_each(|habit| transaction.note_habit(table.tree, habit));
                 let is_made =
                     IncrementPlan::make(host, table, &at, increment, *is_deferred).await?;

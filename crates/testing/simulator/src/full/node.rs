@@ -305,6 +305,10 @@ impl Program for FullNode {
         self.shard_on(thread).cost(id)
     }
 
+    fn refused_rows(&mut self, thread: usize, id: TransactionId) -> Vec<tidepool_txn::RowKey> {
+        self.shard_on(thread).refused_rows(id)
+    }
+
     fn whole_shard(&mut self, thread: usize) -> Option<&mut Shard> {
         Some(self.shard_on(thread))
     }

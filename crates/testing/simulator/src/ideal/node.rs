@@ -229,6 +229,10 @@ impl Program for IdealNode {
         self.node.as_ref().map(|node| node.cost(id)).unwrap_or_default()
     }
 
+    fn refused_rows(&mut self, _: usize, id: TransactionId) -> Vec<tidepool_txn::RowKey> {
+        self.node.as_ref().map(|node| node.refused_rows(id)).unwrap_or_default()
+    }
+
     fn has_lost(&mut self, _: usize, other: Incarnation) -> bool {
         self.node.as_ref().is_some_and(|node| node.view().has_left(other))
     }

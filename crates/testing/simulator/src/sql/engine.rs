@@ -105,6 +105,10 @@ impl Engine for SimulatedEngine {
         self.call(|node, _| node.cost(self.thread, id)).unwrap_or_default()
     }
 
+    fn refused_rows(&self, id: TransactionId) -> Vec<tidepool_txn::RowKey> {
+        self.call(|node, _| node.refused_rows(self.thread, id)).unwrap_or_default()
+    }
+
     fn schema_holds(&self, premise: &tidepool_txn::SchemaPremise) -> bool {
         self.call(|node, _| node.schema_holds(self.thread, premise)).unwrap_or_default()
     }

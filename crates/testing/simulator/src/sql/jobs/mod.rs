@@ -2,6 +2,7 @@
 
 mod batches;
 mod cards;
+mod hatches;
 mod locks;
 mod migrations;
 mod read_back;
@@ -31,6 +32,7 @@ pub enum Job {
     Load,
     Seal,
     Earmark,
+    PassHatch,
 
     Reindex,
     Alter,
@@ -97,9 +99,12 @@ impl Job {
             Job::Transfer(_) => "jobs: transfers",
             Job::Deliver => "jobs: deliveries",
             Job::Report(_) | Job::CheckCards => "jobs: reports",
-            Job::HoldRow | Job::TakeTurn | Job::GoOffCall | Job::Seal | Job::Earmark => {
-                "jobs: with locks"
-            }
+            Job::HoldRow
+            | Job::TakeTurn
+            | Job::GoOffCall
+            | Job::Seal
+            | Job::Earmark
+            | Job::PassHatch => "jobs: with locks",
             Job::ChangeCards | Job::Book | Job::Offend => "jobs: with triggers",
             Job::Load | Job::Reload => "jobs: loads",
             Job::Batch => "jobs: batches",
@@ -181,6 +186,10 @@ impl Workload {
         self.accounts.is_multiple_of(3)
     }
 
+    fn has_hatches(&self) -> bool {
+        self.customers.is_multiple_of(2)
+    }
+
     /// Leaves the cluster to `steady.rs`.
     pub fn with_only_pings(self, random: &mut Random) -> Workload {
         Workload {
@@ -195,6 +204,7 @@ impl Workload {
     pub fn with_ranks(self, random: &mut Random) -> Workload {
         let mut jobs = [Style::BlindFunction, Style::BlindPipeline].map(Job::Transfer).repeat(4);
         jobs.extend((0..random.below(4)).map(|_| random.pick(&Job::LEDGER)));
+        jobs.extend([Job::PassHatch; 4].into_iter().filter(|_| self.has_hatches()));
         jobs.extend(self.has_migrations.then(|| random.pick(&Job::MIGRATIONS)));
         Workload {
             jobs: Mix::of_all(random, &jobs),
@@ -230,7 +240,9 @@ pub fn schema(workload: &Workload) -> Vec<String> {
         .replace(":accounts", &workload.accounts.to_string())
         .replace(":customers", &workload.customers.to_string())
         .replace(":cache", &workload.cache.to_string());
+    let has_hatches = workload.has_ranks && workload.has_hatches();
     let more = workload.has_batches.then_some(batches::SCHEMA);
+    let more = more.into_iter().chain(has_hatches.then_some(hatches::SCHEMA));
     [&*text].into_iter().chain(more).flat_map(|it| it.split("\n\n")).map(str::to_owned).collect()
 }
 
@@ -253,6 +265,7 @@ impl Client {
             Job::Load => self.load().await,
             Job::Seal => self.seal().await,
             Job::Earmark => self.earmark().await,
+            Job::PassHatch => self.pass_hatch().await,
             Job::Reindex => self.reindex().await,
             Job::Alter => self.alter().await,
             Job::Tighten => self.tighten().await,

@@ -1,0 +1,264 @@
+//! A second run that goes on assuming, and knows which premise was wrong.
+//!
+//! One that assumed nothing would have each of its rows to itself, from its statement to its end. A few of those stop a
+//! busy row. So the rows whose premises were refused become *suspects*, and the second run assumes the opposite of them:
+//!
+//! | It had assumed | It now assumes | That is checked by |
+//! |---|---|---|
+//! | A row exists | It has been missing since the transaction began | the commit, or [`Transaction::verify_for_rollback`] |
+//! | A key is free | It has a row | the latter, since that is an error |
+//! | A row admits an increment | The same guards fail as on the version that it has glanced at | the latter |
+//!
+//! Nor does an attempt that is about to roll back need its rows to itself. It verifies its premises as a commit would, by sharing them.
+//!
+//! **Invariant.** An attempt that has a *finding* is unverified, and only those two can verify it. A row that it has glanced
+//! at is not written without a lock or a premise. All else ends in a run without premises.
+
+use std::rc::Rc;
+
+use tidepool_base::{Edit, Increment, Row, Shortcut, mark, planted};
+
+use super::draws::DrawingHabit;
+use super::ranking::Ranking;
+use super::settling::Sequel;
+use super::{Result, Source, State, Transaction};
+use crate::{EngineError, LockMode, Premise, Reply, Request, RowKey};
+
+/// Each may cost a run.
+const MOST_SUSPECTS: usize = 4;
+
+/// A connection's, until its request has been answered.
+#[derive(Default)]
+pub(super) struct Suspects {
+    /// With whether it has since been seen to be as was first assumed.
+    rows: Vec<(RowKey, bool)>,
+    has_new: bool,
+}
+
+/// The premises that stand for no lock.
+#[derive(Default)]
+pub(super) struct Findings {
+    pub missing: Vec<RowKey>,
+    unfit: Vec<Unfit>,
+}
+
+/// A row that did not admit an increment.
+#[derive(Clone)]
+struct Unfit {
+    row: RowKey,
+    increment: Increment,
+    guards: Option<Vec<bool>>,
+}
+
+/// The rows that a statement is given without a lock.
+#[derive(Default)]
+pub(super) struct Sightings {
+    /// Good until the next request.
+    pub latest: Option<Box<(RowKey, Option<Row>)>>,
+    all: Vec<RowKey>,
+}
+
+impl Findings {
+    pub fn is_empty(&self) -> bool {
+        self.missing.is_empty() && self.unfit.is_empty()
+    }
+
+    pub fn has_unfit(&self) -> bool {
+        !self.unfit.is_empty()
+    }
+}
+
+/// Which of them hold, if the edits can be made at all.
+fn guards_on(row: &[u8], increment: &Increment) -> Option<Vec<bool>> {
+    let edited = Edit::apply_all(&increment.edits, row)?;
+    Some(increment.guards.iter().map(|guard| guard.holds(&edited)).collect())
+}
+
+impl State {
+    #[inline]
+    pub(super) fn is_suspect(&self, row: &RowKey) -> bool {
+        self.attempt.gate.as_ref().is_some_and(|gate| {
+            gate.suspects.borrow().rows.iter().any(|(it, is_cleared)| it == row && !is_cleared)
+        })
+    }
+
+    /// For a suspect. A handler would have the finding verified.
+    pub(super) fn may_assume_opposite(&self, row: &RowKey) -> bool {
+        self.may_assume_rows()
+            && self.may_lock_out_of_order()
+            && self.attempt.midway.is_none()
+            && !self.attempt.staging.is_staged()
+            && self.savepoints.is_empty()
+            && !self.awaited.has_any_in(row.tree)
+            && self.buffer.find(row).is_none_or(|slot| slot.is_blank())
+    }
+
+    /// Whether a request made now would cost it a shared row or its rank, or others theirs.
+    pub(super) fn must_not_ask(&self) -> bool {
+        self.attempt.is_ahead_of_locks() || self.is_past_rankable_draw()
+    }
+
+    pub(super) fn assume_missing(&mut self, row: &RowKey) {
+        mark!(second_run_assumes_a_missing_row);
+        self.end_foresight();
+        if !self.attempt.waits.has_assumed() {
+            self.attempt.waits.note_first_premise(self.buffer.now());
+        }
+        let missing = &mut self.attempt.premises.findings.missing;
+        if !missing.contains(row) {
+            missing.push(row.clone());
+        }
+    }
+
+    /// Whether a write of this slot may rest on a mere glance.
+    #[inline]
+    pub(super) fn has_only_seen(&self, position: usize) -> bool {
+        let slot = &self.buffer.slots()[position];
+        self.attempt.sightings.all.contains(&slot.row)
+            && slot.newest().is_none()
+            && !slot.mode.is_some_and(LockMode::writes)
+            && !planted!(sql_sighting_is_written)
+    }
+
+    pub(super) fn suspect(&self, rows: impl IntoIterator<Item = RowKey>) {
+        let Some(gate) = self.attempt.gate.as_ref().filter(|_| self.attempt.midway.is_none())
+        else {
+            return;
+        };
+        let suspects = &mut *gate.suspects.borrow_mut();
+        for row in rows.into_iter().filter(|_| Shortcut::SecondGuesses.is_on()) {
+            if suspects.rows.len() == MOST_SUSPECTS {
+                return suspects.has_new = false;
+            } else if suspects.rows.iter().all(|(known, _)| *known != row) {
+                suspects.rows.push((row, false));
+                suspects.has_new = true;
+            }
+        }
+    }
+}
+
+impl Transaction {
+    /// For a run that has failed: whether the next knows more than it did, and so may assume too.
+    pub fn take_news_of_suspects(&self) -> bool {
+        let gate = &self.state().attempt.gate;
+        gate.as_ref().is_some_and(|it| std::mem::take(&mut it.suspects.borrow_mut().has_new))
+    }
+
+    /// Comes before [`Self::increment`], for a statement that changes nothing but this row. If it returns true, the increment
+    /// would be refused, and [`Self::take_sighting`] has the row by which the statement is to fail or find nothing.
+    #[inline]
+    pub async fn foresee_refusal(&self, row: &RowKey, increment: &Increment) -> Result<bool> {
+        if !self.state().is_suspect(row) || !self.state().may_assume_opposite(row) {
+            return Ok(false);
+        }
+        Box::pin(self.look_at_suspect(row, increment)).await
+    }
+
+    async fn look_at_suspect(&self, row: &RowKey, increment: &Increment) -> Result<bool> {
+        let is_ahead = self.state().must_not_ask();
+        if !is_ahead {
+            self.observe(Source::Rows).await?;
+        }
+        let has_drawn = self.state().is_past_rankable_draw();
+        let seen = if has_drawn { None } else { self.glance(row).await? };
+        let state = &mut *self.usable_state()?;
+        match &seen {
+            _ if !state.may_assume_opposite(row) => return Ok(false),
+            None => state.assume_missing(row),
+            Some(seen) if increment.apply(seen).is_some() => {
+                let gate = state.attempt.gate.as_ref().expect("it has a suspect");
+                let suspects = &mut gate.suspects.borrow_mut().rows;
+                suspects.iter_mut().for_each(|(it, is_cleared)| *is_cleared |= it == row);
+                return Ok(false);
+            }
+            Some(_) if state.attempt.premises.chain.is_involved() => return Ok(false),
+            Some(seen) => {
+                mark!(second_run_sees_a_guard_fail);
+                state.attempt.sightings.all.push(row.clone());
+                state.attempt.waits.note_unrepeatable();
+                // With nothing assumed before it, the glance was an ordinary read.
+                if is_ahead {
+                    let (guards, increment) = (guards_on(seen, increment), increment.clone());
+                    let unfit = Unfit { row: row.clone(), increment, guards };
+                    state.attempt.premises.findings.unfit.push(unfit);
+                }
+            }
+        }
+        state.attempt.sightings.latest = Some(Box::new((row.clone(), seen)));
+        Ok(true)
+    }
+
+    /// The row, which is not locked. A statement that writes it makes the transaction run again.
+    #[inline]
+    pub fn take_sighting(&self, row: &RowKey) -> Option<Option<Row>> {
+        self.state().attempt.sightings.latest.take().filter(|it| it.0 == *row).map(|it| it.1)
+    }
+
+    /// For a transaction that will be rolled back whole, and has yet to show its answers or its error. It verifies those if it can do that by
+    /// sharing its rows. Otherwise it does nothing.
+    pub async fn verify_for_rollback(&self) -> Result<()> {
+        let habit = {
+            let state = &mut *self.state();
+            // It says nothing of those that commit.
+            state.stop_watching();
+            let premises = &state.attempt.premises;
+            let may_share = Shortcut::SecondGuesses.is_on()
+                && state.failure.is_none()
+                && (premises.is_ahead_of_locks() || !premises.findings.is_empty())
+                && !premises.chain.is_involved()
+                && state.may_lock_out_of_order()
+                && state.attempt.midway.is_none()
+                && !state.attempt.staging.is_staged();
+            if !may_share {
+                return Ok(());
+            }
+            state.attempt.draws.habit().filter(|_| state.is_fit_to_rank())
+        };
+        mark!(rollback_shares_its_rows);
+        match self.share_and_check(habit).await {
+            Ok(true) => {
+                self.state().attempt.premises.findings = Findings::default();
+                self.check_schema()
+            }
+            Ok(false) | Err(_) => Err(self.fail(EngineError::Rerun)),
+        }
+    }
+
+    async fn share_and_check(&self, habit: Option<Rc<DrawingHabit>>) -> Result<bool> {
+        let ranking = std::mem::take(&mut self.state().attempt.premises.ranking);
+        if ranking != Ranking::None {
+            self.request(Request::ForgoRank).await?;
+        }
+        // A ranked reservation overlaps only with its like.
+        let rank = Request::Rank { early: None, later: Vec::new() };
+        let is_among_ranked = habit.is_some_and(|it| it.ranking.is_trusted())
+            && self.request_raw(rank).await? == Reply::Noted;
+        if self.state().attempt.premises.has_rows() && !self.lock_assumed(Sequel::Rollback).await? {
+            return Ok(false);
+        }
+        if is_among_ranked {
+            self.request(Request::ForgoRank).await?;
+        }
+        if planted!(sql_findings_not_checked) {
+            return Ok(true);
+        }
+        let missing = |row: &RowKey| (row.clone(), LockMode::Share, Premise::Late);
+        let missing =
+            Vec::from_iter(self.state().attempt.premises.findings.missing.iter().map(missing));
+        if !missing.is_empty()
+            && self.request(Request::TryAcquire(missing)).await? == Reply::Refused
+        {
+            return Ok(false);
+        }
+        let unfit = self.state().attempt.premises.findings.unfit.clone();
+        for Unfit { row, increment, guards } in unfit {
+            let Reply::Rows(mut rows) = self.request(Request::Glance(row)).await? else {
+                unreachable!("a read brings rows")
+            };
+            if rows.pop().flatten().is_none_or(|row| guards_on(&row, &increment) != guards) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
