@@ -109,6 +109,8 @@ pub struct Binder<'a> {
     ctes: Vec<Cte>,
     partitioned: Vec<std::sync::Arc<tidepool_catalog::Table>>,
     unfit_partitions: Vec<crate::plan::UnfitPartitions>,
+    /// Each cast of a column, and whether it was written. PostgreSQL prunes no partition by one that was.
+    column_casts: Vec<(Expr, bool)>,
     /// Counts the columns and casts of domains so far.
     domain_uses: usize,
     /// That of the cast, call, column or subquery that has just been bound.
@@ -252,6 +254,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             partitioned: Vec::new(),
             unfit_partitions: Vec::new(),
+            column_casts: Vec::new(),
             inferred: Vec::new(),
             inferred_bases: BTreeMap::new(),
             domain_uses: 0,

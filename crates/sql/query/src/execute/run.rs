@@ -102,7 +102,7 @@ impl Program {
         for scan in &self.parameterized_scans {
             Box::pin(scan.enter_reachable(parameters, host)).await?;
         }
-        self.unfit_partitions.iter().try_for_each(|it| it.check(parameters))?;
+        self.unfit_partitions.iter().try_for_each(|it| it.check(parameters, host.context()))?;
         view.set_wait_policies(&self.tried_trees);
         view.lock_deferred_increments(&self.scanned_trees).await?;
         if self.takes_snapshot_first {

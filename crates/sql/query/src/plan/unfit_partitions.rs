@@ -4,15 +4,16 @@
 //! the parameters, so each run decides anew. One that it may have ruled out is asked here only once a row of it is written.
 
 use tidepool_catalog::{Language, ObjectId, Strategy};
-use tidepool_types::{Comparison, Result, SqlError, Type, Value, Volatility};
+use tidepool_types::{Comparison, Context, Result, SqlError, Type, Value, Volatility};
 
 use super::negation::having;
 use super::partitions::test_in;
 use super::{implies, listed_values, simplify};
+use crate::evaluate::Inputs;
 use crate::expr::{Deferred, Expr, Operation, Slot, Slots};
 use crate::node::{Cte, Kind, Node, Subquery, SubqueryForm, TableSlots};
 use crate::parse::with_room;
-use crate::partitions::{Partitions, Relation};
+use crate::partitions::{KeyTest, Relation, Router};
 
 /// Of the ways in which the ORs can be true.
 const MAX_CASES: usize = 64;
@@ -26,6 +27,8 @@ pub struct UnfitPartitions {
     conditions: Vec<Expr>,
     /// Columns of which a planner knows nothing but what the conditions say.
     free: Slots,
+    /// The other partitioned tables that it joins. If PostgreSQL rules out all of one, it asks no partition.
+    joined: Vec<TableSlots>,
 }
 
 impl UnfitPartitions {
@@ -34,14 +37,16 @@ impl UnfitPartitions {
         refusals: Vec<(ObjectId, SqlError)>,
         (subqueries, ctes): (&'n [Subquery], &'n [Cte]),
         write: &'n Node,
+        casts: &[(Expr, bool)],
     ) -> UnfitPartitions {
         let (mut conditions, mut computed) = (Vec::new(), Vec::new());
         let mut free = Slots::from_iter(of.all());
-        let mut required = Slots::new();
-        // PostgreSQL may turn `IN (VALUES ...)` into a list, by which it prunes.
-        let trees = ctes.iter().map(|it| &it.node).chain([write]);
-        let all = subqueries.iter().map(|it| (&it.node, false)).chain(trees.map(|it| (it, true)));
-        for (tree, joins_values) in all {
+        let (mut required, mut joined) = (Slots::new(), Vec::new());
+        let mut trees = Vec::from_iter(ctes.iter().map(|it| &it.node).chain([write]).map(|it| (it, true)));
+        while let Some((tree, joins_values)) = trees.pop()
+            && is_small(&conditions)
+        {
+            let known = conditions.len();
             tree.for_each(&mut |node| match &node.kind {
                 Kind::Filter(own) => conditions.extend_from_slice(own),
                 Kind::Join(join) => conditions.extend_from_slice(&join.conditions),
@@ -53,7 +58,8 @@ impl UnfitPartitions {
                 }
                 Kind::Aggregate(aggregate) if !aggregate.shares_input_slots => {
                     // A condition on a key may be moved below.
-                    computed.extend(aggregate.keys.iter().cloned());
+                    let keys = aggregate.keys.iter().filter(|it| it.1.as_slot() != Some(it.0));
+                    computed.extend(keys.cloned());
                     free.extend(aggregate.calls.iter().map(|it| it.output));
                 }
                 Kind::Window(window) => free.extend(window.calls.iter().map(|it| it.output)),
@@ -64,9 +70,14 @@ impl UnfitPartitions {
                 Kind::Values { rows, outputs } => match &rows[..] {
                     [only] => computed.extend(outputs.iter().copied().zip(only.iter().cloned())),
                     _ if joins_values => free.extend(outputs),
+                    // PostgreSQL may turn `IN (VALUES ...)` into a list, by which it prunes.
+                    _ if let [output] = outputs[..] => {
+                        computed.extend(rows.iter().map(|row| (output, row[0].clone())))
+                    }
                     _ => {}
                 },
-                Kind::Scan(scan) if scan.of.table.partitioning.is_none() => {
+                Kind::Scan(scan) if scan.of.first != of.first => {
+                    joined.extend(scan.of.table.partitioning.is_some().then(|| scan.of.clone()));
                     free.extend(scan.of.all());
                     let columns = scan.of.table.live_columns().filter(|it| it.1.not_null);
                     required.extend(columns.map(|it| scan.of.column(it.0)));
@@ -78,10 +89,18 @@ impl UnfitPartitions {
                 }
                 _ => {}
             });
+            if is_small(&conditions) {
+                for condition in conditions.split_off(known).into_iter().flat_map(Expr::into_conjuncts) {
+                    let join = as_join(&condition, subqueries);
+                    trees.extend(join.as_ref().map(|it| (it.0, false)));
+                    conditions.push(join.map_or(condition, |it| it.1));
+                }
+            }
         }
         if is_small(&conditions) {
-            conditions = conditions.into_iter().map(|it| as_joined(it, subqueries)).collect();
+            hide_written_casts(&mut conditions, casts);
         }
+        let mut has_union = false;
         // A view gives the table's columns new slots.
         computed.retain(|it| it.1.size() <= MAX_SIZE);
         while is_small(&conditions)
@@ -89,11 +108,16 @@ impl UnfitPartitions {
             && let Some(at) = computed.iter().position(|it| read.contains(&it.0))
         {
             let (slot, value) = computed.remove(at);
-            replace_in(&mut conditions, |it| (it.as_slot() == Some(slot)).then(|| value.clone()));
-            // Each arm of a UNION fills it in its own way.
-            if computed.iter().any(|it| it.0 == slot) {
-                conditions.push(Expr::Constant(false.into()));
+            if computed.iter().all(|it| it.0 != slot) {
+                replace_in(&mut conditions, |it| (it.as_slot() == Some(slot)).then(|| value.clone()));
+                continue;
             }
+            // Each arm of a UNION fills it in its own way. With a second column, two arms' values would get mixed.
+            let values = computed.extract_if(.., |it| it.0 == slot).map(|it| it.1).chain([value]);
+            let equals = |it| Operation::Compare(Comparison::Equal).of([Expr::Slot(slot), it]);
+            conditions.push(Operation::Or.of(Vec::from_iter(values.map(equals))));
+            conditions.push(Expr::Constant((!std::mem::replace(&mut has_union, true)).into()));
+            free.insert(slot);
         }
         // PostgreSQL knows the answer to such a test.
         let is_tested = |slot: Slot| {
@@ -101,19 +125,20 @@ impl UnfitPartitions {
             conditions.iter().any(|it| it.any(&mut |part| *part == test))
         };
         free.retain(|&slot| !(required.contains(&slot) && is_tested(slot)));
-        UnfitPartitions { of: of.clone(), refusals, conditions, free }
+        UnfitPartitions { of: of.clone(), refusals, conditions, free, joined }
     }
 
-    pub fn check(&self, parameters: &[Value]) -> Result<()> {
-        let Some(partitions) = self.of.partitions.as_ref().filter(|_| is_small(&self.conditions))
-        else {
+    pub fn check(&self, parameters: &[Value], context: &Context) -> Result<()> {
+        if !is_small(&self.conditions) {
             return Ok(());
-        };
+        }
         let mut cases = vec![self.conditions.clone()];
         replace_in(&mut cases[0], |it| match it {
             Expr::Parameter(at) => parameters.get(*at).cloned().map(Expr::Constant),
             _ => None,
         });
+        cases[0].iter_mut().for_each(|it| as_at_start(it, context));
+        let stated = cases[0].clone();
         for _ in 0..MAX_CASES {
             let Some(case) = cases.pop() else { break };
             let Some(case) = with_room(|| settled(case)) else { continue };
@@ -123,105 +148,184 @@ impl UnfitPartitions {
                 cases.extend(
                     choices.into_iter().map(|it| [&case[..at], &[it], &case[at + 1..]].concat()),
                 );
-            } else if let Some(refusal) = self.refusal_under(&case, partitions) {
+            } else if let Some(refusal) = self.refusal_under(&case, &stated) {
                 return Err(refusal.clone());
             }
         }
         Ok(())
     }
 
-    /// That of a partition which these conditions surely leave in.
-    fn refusal_under(&self, conditions: &[Expr], partitions: &Partitions) -> Option<&SqlError> {
-        let of = &self.of;
-        let reads = |it: &Expr, columns: &[u16]| {
-            it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot))
+    /// That of a partition which this case of the `stated` conditions surely leaves in.
+    fn refusal_under(&self, case: &[Expr], stated: &[Expr]) -> Option<&SqlError> {
+        let is_unknown = |it: &Expr| {
+            let may_be_folded = !it.has_subquery() && !it.reads(|_| true) && !it.is_volatile();
+            may_be_folded || may_unfold(it) || it.reads(|slot| !self.free.contains(&slot))
         };
-        // Constants may pass through what PostgreSQL can turn into a join.
-        if conditions
-            .iter()
-            .any(|it| it.reads(|slot| it.subquery().is_some() || !self.free.contains(&slot)))
-        {
+        let is_any_left = |of| surely_left(of, case, stated).is_some_and(|it| !it.is_empty());
+        if case.iter().any(is_unknown) || !self.joined.iter().all(is_any_left) {
             return None;
         }
-        let own = || {
-            conditions
-                .iter()
-                .filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)))
-        };
-        let may_be_folded = |it: &Expr| !it.reads(|_| true) && !it.is_volatile();
-        if conditions.iter().any(may_unfold) || own().any(may_be_folded) {
-            return None;
-        }
-        let (mut tests, mut unsure) = (Vec::new(), Vec::new());
-        for router in partitions.routers.values() {
-            let partitioning = router.table.partitioning.as_ref()?;
-            let key = &partitioning.reads;
-            let (mut is_pinned, mut may_exclude_null) = (false, false);
-            for condition in own().filter(|it| reads(it, key)) {
-                // PostgreSQL reads `k = k` as IS NOT NULL.
-                may_exclude_null |= condition.any(&mut |it| {
-                    matches!(it, Expr::Apply(Operation::IsNull, _))
-                        || it.comparisons().any(|it| it.0 == it.2)
-                });
-                if router
-                    .key
-                    .iter()
-                    .all(|part| is_opaque(condition, part, of, partitioning.strategy))
-                {
-                    continue;
-                }
-                // Our pruning is as sharp as PostgreSQL's only in the simple cases.
-                let [part] = &router.key[..] else { return None };
-                let test = test_in(condition, part, of)?;
-                may_exclude_null = true;
-                is_pinned |=
-                    !matches!(test.relation, Relation::Compares(it) if it != Comparison::Equal);
-                tests.push((test.value.as_constant()?.clone(), test));
-            }
-            // Our pruning takes a listed NULL to lie above all values. PostgreSQL's knows that it passes no comparison.
-            if !is_pinned
-                && may_exclude_null
-                && let Some(id) = router.map.listing_null()
-            {
-                unsure.extend(partitions.prune(id, &[]));
-            }
-        }
-        let left = partitions
-            .prune(of.table.id, &Vec::from_iter(tests.iter().map(|it| (&it.1, it.0.clone()))));
-        let is_reached = |id: &ObjectId| {
-            let table = &partitions.leaves[id].table;
-            let mut required = table.live_columns().filter(|it| it.1.not_null);
-            !unsure.contains(id)
-                && !table.checks.iter().any(|check| own().any(|it| reads(it, &check.reads)))
-                && !required
-                    .any(|(at, _)| implies(conditions, &[Expr::Slot(of.column(at)).null_test()]))
-        };
-        self.refusals.iter().find(|it| left.contains(&it.0) && is_reached(&it.0)).map(|it| &it.1)
+        let left = surely_left(&self.of, case, stated)?;
+        self.refusals.iter().find(|it| left.contains(&it.0)).map(|it| &it.1)
     }
+}
+
+/// Partitions that PostgreSQL does not rule out.
+fn surely_left(of: &TableSlots, case: &[Expr], stated: &[Expr]) -> Option<Vec<ObjectId>> {
+    let partitions = of.partitions.as_ref()?;
+    let reads = |it: &Expr, columns: &[u16]| {
+        it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot))
+    };
+    let own = || case.iter().filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)));
+    // PostgreSQL finds contradictions across types, and between a call and a NULL argument.
+    let is_contested = |it: &Expr| {
+        let mut is_widened = |it: &Expr| {
+            it.comparisons().any(|it| matches!(it.0, Expr::Apply(Operation::Cast(cast), _) if is_date(&cast.from)))
+        };
+        (matches!(it, Expr::Apply(Operation::IsNull, _)) || it.any(&mut is_widened))
+            && own().any(|other| other != it && other.reads_any(&it.slots()))
+    };
+    if own().any(is_contested) {
+        return None;
+    }
+    let (mut tests, mut unsure) = (Vec::new(), Vec::new());
+    for router in partitions.routers.values() {
+        let partitioning = router.table.partitioning.as_ref()?;
+        let (known, mut may_exclude_null) = (tests.len(), false);
+        for condition in own().filter(|it| reads(it, &partitioning.reads)) {
+            // PostgreSQL reads `k = k` as IS NOT NULL.
+            may_exclude_null |= condition.any(&mut |it| {
+                matches!(it, Expr::Apply(Operation::IsNull, _))
+                    || it.comparisons().any(|it| it.0 == it.2)
+            });
+            for part in &router.key {
+                let is_opaque = match part.as_slot() {
+                    Some(slot) => is_opaque(condition, slot.0 as u16, of, partitioning.strategy),
+                    None => {
+                        let mut part = part.clone();
+                        part.replace(&mut |it| it.as_slot().map(|it| Expr::Slot(of.column(it.0))));
+                        !stated.iter().any(|it| it.any(&mut |it| is_like(it, &part)))
+                    }
+                };
+                if !is_opaque {
+                    let test = test_in(condition, part, of)?;
+                    tests.push((test.value.as_constant()?.clone(), test));
+                }
+            }
+        }
+        let tests = Vec::from_iter(tests[known..].iter().map(|it| &it.1));
+        if !is_pruned_alike(router, &tests) {
+            return None;
+        }
+        // Our pruning takes a listed NULL to lie above all values. PostgreSQL's knows that it passes no comparison.
+        if tests.iter().all(|it| is_bound(it))
+            && (may_exclude_null || !tests.is_empty())
+            && let Some(id) = router.map.listing_null()
+        {
+            unsure.extend(partitions.prune(id, &[]));
+        }
+    }
+    let is_reached = |id: &ObjectId| {
+        let table = &partitions.leaves[id].table;
+        let mut required = table.live_columns().filter(|it| it.1.not_null);
+        !unsure.contains(id)
+            && !table.checks.iter().any(|check| own().any(|it| reads(it, &check.reads)))
+            && !required.any(|(at, _)| implies(case, &[Expr::Slot(of.column(at)).null_test()]))
+    };
+    let tests = Vec::from_iter(tests.iter().map(|it| (&it.1, it.0.clone())));
+    Some(partitions.prune(of.table.id, &tests).into_iter().filter(is_reached).collect())
+}
+
+fn is_date(of: &Type) -> bool {
+    matches!(of, Type::Date | Type::Timestamp(_) | Type::TimestampTz(_))
+}
+
+fn is_bound(test: &KeyTest) -> bool {
+    matches!(test.relation, Relation::Compares(it) if it != Comparison::Equal)
+}
+
+/// Whether our pruning by these tests is as sharp as PostgreSQL's, which also uses the part after one with a bound.
+fn is_pruned_alike(router: &Router, tests: &[&KeyTest]) -> bool {
+    let has = |part: &Expr, is_such: fn(&KeyTest) -> bool| tests.iter().any(|it| it.part == *part && is_such(it));
+    router.key.len() == 1
+        || tests.iter().all(|it| it.relation != Relation::IsNull)
+            && router.key.windows(2).all(|it| !(has(&it[0], is_bound) && has(&it[1], |_| true)))
+}
+
+/// Whether PostgreSQL might take it for this part of a key, whatever its constants and casts are.
+fn is_like(expr: &Expr, part: &Expr) -> bool {
+    let is_test = matches!(expr, Expr::Apply(Operation::Compare(_), _));
+    expr == part || !is_test && expr.as_slot().is_none() && expr.slots() == part.slots()
 }
 
 /// Whether PostgreSQL's planner may put a value or a body in the place of a call in it.
 fn may_unfold(expr: &Expr) -> bool {
     expr.any(&mut |part| {
-        matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(it)), _)
-            if it.volatility == Volatility::Immutable || it.language == Language::Sql)
+        matches!(part, Expr::Apply(Operation::Deferred(Deferred::Function(it)), arguments)
+            if it.language == Language::Sql
+                || it.volatility == Volatility::Immutable && !part.reads(|_| true)
+                || arguments.iter().any(|it| it.as_constant().is_some_and(Value::is_null)))
     })
 }
 
-/// With each IN and EXISTS that must hold as the conditions of its join. The subquery's own are gathered apart.
-fn as_joined(condition: Expr, subqueries: &[Subquery]) -> Expr {
-    match (condition.subquery().map(|id| &subqueries[id]), condition) {
-        (_, Expr::Apply(joint @ (Operation::And | Operation::Or), parts)) => {
-            joint.of(Vec::from_iter(parts.into_iter().map(|it| as_joined(it, subqueries))))
-        }
-        (Some(Subquery { form: SubqueryForm::Exists, .. }), _) => Expr::TRUE,
-        (Some(subquery), test) if subquery.is_membership() => {
-            let pairs = test.arguments().iter().zip(&subquery.outputs);
+/// The subquery of an ANY or EXISTS that must hold, and the condition by which PostgreSQL joins it. It looks into no other subquery.
+fn as_join<'n>(condition: &Expr, subqueries: &'n [Subquery]) -> Option<(&'n Node, Expr)> {
+    let (subquery, values) = (&subqueries[condition.subquery()?], condition.arguments());
+    let test = match &subquery.form {
+        SubqueryForm::Exists => Expr::TRUE,
+        SubqueryForm::In => {
+            let pairs = values.iter().zip(&subquery.outputs);
             Operation::And.of(Vec::from_iter(pairs.map(|(operand, &output)| {
                 Operation::Compare(Comparison::Equal).of([operand.clone(), Expr::Slot(output)])
             })))
         }
-        (_, other) => other,
+        SubqueryForm::Quantified { operands, test, all: false } => {
+            let place = |it: &Expr| operands.iter().position(|slot| it.as_slot() == Some(*slot));
+            let mut test = test.clone();
+            test.replace(&mut |it| Some(values[place(it)?].clone()));
+            test
+        }
+        _ => return None,
+    };
+    Some((&subquery.node, test))
+}
+
+/// PostgreSQL compares integers of two sizes as they are, unless the cast was written. That it does not see through.
+fn hide_written_casts(conditions: &mut [Expr], casts: &[(Expr, bool)]) {
+    let mut read = Vec::new();
+    conditions.iter().for_each(|it| it.for_each(&mut |part| read.extend(part.as_slot())));
+    replace_in(conditions, |expr| {
+        // A cast to a wider integer leaves no trace, so it is known only if the column was never read without one.
+        if let Some(slot) = expr.as_slot() {
+            let written = casts.iter().filter(|it| it.1 && it.0 == *expr).count();
+            let is_always_cast = written == read.iter().filter(|it| **it == slot).count();
+            return is_always_cast.then(|| Operation::Greatest.of([expr.clone()]));
+        }
+        let Expr::Apply(Operation::Cast(cast), column) = expr else { return None };
+        let mut are_written = casts.iter().filter(|it| it.0 == *expr).map(|it| it.1).peekable();
+        let are_integers = cast.from.is_integer() && cast.to.is_integer();
+        are_written.peek()?;
+        match are_written.all(|it| it) {
+            true if are_integers || is_date(&cast.from) => Some(Operation::Greatest.of([expr.clone()])),
+            false if are_integers => Some(column[0].clone()),
+            _ => None,
+        }
+    });
+}
+
+/// With the values that PostgreSQL prunes by when a statement starts. A test of nothing but the clock rules nothing out.
+fn as_at_start(condition: &mut Expr, context: &Context) {
+    let is_fixed = |it: &Expr| {
+        it.is_plain()
+            && it.volatility() == Volatility::Stable
+            && !it.any(&mut |it| matches!(it, Expr::Slot(_) | Expr::Operand))
+    };
+    let is_clock = |it: &Expr| it.arguments().is_empty() && is_fixed(it);
+    let is_of_clock = is_fixed(condition) && condition.comparisons().any(|it| is_clock(it.0));
+    let inputs = Inputs::new(&[], &[], context);
+    condition.replace(&mut |it| is_fixed(it).then(|| inputs.value(it).ok())?.map(Expr::Constant));
+    if is_of_clock && condition.as_constant().is_some_and(|it| !it.is_null()) {
+        *condition = Expr::TRUE;
     }
 }
 
@@ -284,18 +388,18 @@ fn spelled_out(condition: &Expr) -> Option<Expr> {
 }
 
 /// Whether PostgreSQL prunes nothing by it, since it does not compare this part of the key as it is with a value.
-fn is_opaque(condition: &Expr, part: &Expr, of: &TableSlots, strategy: Strategy) -> bool {
+fn is_opaque(condition: &Expr, column: u16, of: &TableSlots, strategy: Strategy) -> bool {
     use Operation::*;
-    let Some(column) = part.as_slot().map(|slot| slot.0 as u16) else { return false };
     let is_key = |side: &Expr| is_or_wraps(side, of.column(column));
     let are_opaque =
-        |parts: &[Expr]| parts.iter().all(|it| !is_key(it) && is_opaque(it, part, of, strategy));
+        |parts: &[Expr]| parts.iter().all(|it| !is_key(it) && is_opaque(it, column, of, strategy));
     let is_value = |it: &Expr| it.as_constant().is_some_and(|it| !it.is_null());
     of.table.column(column).data_type != Type::Bool
         && match condition {
             Expr::Apply(Compare(_), sides) if sides.iter().all(|it| it.reads(|_| true)) => true,
             Expr::Apply(Compare(_), _) if condition.is_volatile() => true,
             Expr::Apply(Deferred(self::Deferred::Function(_)), _) => true,
+            _ if !condition.reads(|slot| slot == of.column(column)) => true,
             Expr::Apply(Compare(test), sides)
                 if strategy == Strategy::Hash && sides.iter().any(is_key) =>
             {
