@@ -46,3 +46,14 @@ its rate in four seeds of eight. The owner now judges, by its heartbeats too. An
 assumes again once it is as far as the first run came.
 
 So a crowd still runs as if it had come later. That is not shown to be impossible. But to be exact, each of a crowd must have the row to itself, which is the convoy of the table above.
+
+## What a client can tell
+
+Such a waiter's answers are held back, and a timeout or a deadlock makes it run again without premises. So its own client sees only what a late arrival would, and so do all readers and writers.
+One thing is left: `pg_locks`, `pg_blocking_pids` and `pg_stat_activity` show it waiting, which in PostgreSQL says that its earlier statements are done. These ways to end that were thought through, and none was built.
+
+| Option | Why not |
+|---|---|
+| Send a crowd back when someone reads those views | Monitoring would start the convoy. 3,000 waiters take their row in turn for minutes, at round trips of 70 ms. |
+| Leave a crowd out of the views | Exact, but the question of who blocks whom would show no one just when thousands wait. |
+| The same, and send one back for each twelve trips that the row stands still | That costs a fixed share of the stall, and shows the blocker. But the views would count too few, and followers in a chain can't be sent back. |

@@ -18,6 +18,13 @@ Aggregates, windows, sets of functions, WITH queries, numbers of another kind an
 309 of them still run, against 1,729 in `d6ca74a0`, and none of the other 324 gets 55000. We did not turn the rule round, and refuse unless we can rule the partition out:
 that fails writes which PostgreSQL runs, while this lets through only writes of no such row.
 
+Written casts, unions, `IN (VALUES ...)`, ANY, subqueries that are not joined, other partitioned tables, the clock, and keys of several columns or of an expression came last. A new draw of 5,000 aims at just
+those and at users' functions. PostgreSQL 18 refuses 4,328 of them. 1,963 ran before, and 605 do now. In three such draws, none of 2,065 that PostgreSQL runs gets 55000.
+
+**What can't be had.** No rule of the statement and the schema gives PostgreSQL's answer. `DELETE ... WHERE n = 1`, beside a partition with `CHECK (n > 3)`, runs there,
+and gets 55000 after `SET constraint_exclusion = off`. So the error is a trace of how far one planner gets. Each kind that is left could be followed with more of that planner, such as by calling users' functions
+while planning, but not all of them, nor for all its versions. The count of rows is true in every case.
+
 **Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`.
 
 **Cost.** None unless a published partition lacks an identity.

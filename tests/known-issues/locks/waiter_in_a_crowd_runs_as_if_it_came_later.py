@@ -2,7 +2,7 @@
 
 What a user sees: a request increments one row and waits for a second, and a later writer of the first row goes ahead
 of it. Or it reads, and then waits to increment. If a GRANT or a node's death comes meanwhile, its read shows what was
-committed during the wait. The outcome is always that of a later arrival.
+committed during the wait. The outcome is always that of a later arrival, so only a view of the waits can tell it from a slow network.
 
 Cause: a crowd is not sent back to wait at its statements (cache/src/stalls.rs). A commit's claims are all or nothing,
 and a second run takes new snapshots.
@@ -35,8 +35,10 @@ def after_an_increment(others):
         holder.ok(TABLES)
         holder.ok(HOLD)
         _waiters = crowd(cluster, others)
+        pid = first.one("select pg_backend_pid()")
         first.start(f"update quota set n = n + 1 where id = 1; {INCREMENT}")
-        time.sleep(0.5)
+        while second.one(f"select pg_blocking_pids({pid})") == "{}":
+            time.sleep(0.05)
         second.start("update quota set n = n * 10 + 2 where id = 1")
         time.sleep(0.5)
         holder.ok("commit")

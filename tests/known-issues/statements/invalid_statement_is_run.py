@@ -14,20 +14,21 @@ def refused(condition):
         client = cluster.connect()
         client.ok("""create table root (id int primary key, n int) partition by list (id);
             create table unfit partition of root default; alter table unfit replica identity nothing;
-            create publication p for table root; create table other (id int)""")
+            create publication p for table root; create table other (id int);
+            create function one() returns int immutable language plpgsql as 'begin return 1; end'""")
         same(condition, client.query(f"delete from root where {condition}")[-1].state, "55000")
 
 
-def subquery_with_a_union():
-    refused("id in (select id from other union select 1)")
+def immutable_function():
+    refused("n = one()")
 
 
-def key_under_a_cast():
-    refused("id::bigint = 1")
+def arm_with_no_row():
+    refused("id in (select id from other union select 1 where false)")
 
 
 def control():
     refused("id in (select id from other)")
 
 
-main(subquery_with_a_union, key_under_a_cast, control)
+main(immutable_function, arm_with_no_row, control)
