@@ -31,6 +31,42 @@ WIDE = {
     "transfers": ["@.status = 'settled'", "@.amount > 500", "@.created_at < :'day'", "@.reverses IS NULL"],
     "postings": ["@.kind = 'card'", "@.amount < 0", "@.booked >= :'day'"],
 }
+# Narrow ones as programs spell them. $1 is an account, $2 a list of accounts, and $3 a list of transfers.
+RESPELLED = {
+    "customers": [
+        "@.id = ANY ($2)",
+        "NOT (@.id <> :customer)",
+        "@.id IN (SELECT unnest($2))",
+        "NOT (@.id < :customer OR @.id > :customer + 20)",
+    ],
+    "accounts": [
+        "@.id = ANY ($2)",
+        "@.customer_id = ANY ($2) AND @.id <> ALL ($3)",
+        "(@.id, @.currency) IN (SELECT id, 'EUR' FROM unnest($2) id)",
+        "($1 IS NULL OR @.id = $1)",
+        "@.id IN (VALUES ($1), ($1 + 1), ($1 + 2))",
+        "NOT @.id IS DISTINCT FROM $1",
+    ],
+    "transfers": [
+        "@.source = ANY ($2)",
+        "$1 IN (@.source, @.target)",
+        "(@.source = ANY ($2) OR @.id = ANY ($3))",
+        "NOT (@.status <> 'pending')",
+        "@.id = ANY ($3) AND @.status NOT IN ('failed', 'pending')",
+        "@.source = coalesce($1, @.source)",
+    ],
+    "postings": [
+        "@.account_id = ANY ($2) AND NOT @.booked < :'day'",
+        "@.transfer_id = ANY ($3)",
+        "(@.account_id, @.booked) >= ($1, :'day') AND @.account_id <= $1 + 1",
+        "@.account_id = $1 AND @.kind <> ALL (ARRAY['cash', 'card'])",
+    ],
+}
+BATCHES = [
+    "UPDATE accounts SET version = version + 1 WHERE id IN (SELECT {last}.id {body})",
+    "DELETE FROM daily_limits WHERE (tenant, account_id) IN (SELECT t0.id % 4, t0.id {body})",
+    "INSERT INTO watchlist SELECT DISTINCT t0.id, 'batch' {body} ON CONFLICT DO NOTHING",
+]
 KEYS = [
     ("customers", "id", "accounts", "customer_id"),
     ("accounts", "id", "transfers", "source"),
@@ -63,24 +99,37 @@ ENDINGS = [
 
 def generated_queries(seed: int, count: int) -> Iterator[tuple[str, str]]:
     for number in range(seed, seed + count):
-        yield f"generated: {number}", draw_query(Random(number))
+        yield f"generated: {number}", draw_query(Random(number), NARROW, ENDINGS) + ";"
 
 
-def draw_query(random: Random) -> str:
+def respelled_queries(seed: int, count: int) -> Iterator[tuple[str, str]]:
+    for number in range(seed, seed + count):
+        yield f"respelled: {number}", bound(draw_query(Random(number), RESPELLED, ENDINGS + BATCHES))
+
+
+def bound(query: str) -> str:
+    """For psql, which is to time only the run."""
+    return (
+        f"\\timing off\nPREPARE q (bigint, bigint[], bigint[]) AS {query};\n"
+        "\\timing on\nEXECUTE q (:account, :'accounts', :'transfers');\n\\timing off\nDEALLOCATE q;"
+    )
+
+
+def draw_query(random: Random, narrow: dict[str, list[str]], endings: list[str]) -> str:
     """One of its tables is narrowed, so that some plan reads few rows."""
-    first, others = random.choice(list(NARROW)), random.randint(1, 4)
+    first, others = random.choice(list(narrow)), random.randint(1, 4)
     narrowed = random.randint(0, others)
     joined, sources = [("t0", first)], [f"{first} t0"]
-    conditions = [random.choice((WIDE if narrowed else NARROW)[first]).replace("@", "t0")]
+    conditions = [random.choice((WIDE if narrowed else narrow)[first]).replace("@", "t0")]
     for number in range(1, others + 1):
         alias, known = random.choice(joined)
         _, own, table, column = random.choice([link for link in LINKS if link[0] == known])
         form = random.choice([JOINS[0], JOINS[2], *TESTS[:2]] if number == narrowed else JOINS + TESTS)
-        condition = random.choice((NARROW if number == narrowed else WIDE)[table])
+        condition = random.choice((narrow if number == narrowed else WIDE)[table])
         text = form.format(table=table, column=column, key=f"{alias}.{own}", condition=condition)
         (sources if form in JOINS else conditions).append(text.replace("@", f"t{number}"))
         # Nothing leads back from the rows of a LIMIT.
         if form in JOINS and ("LIMIT" not in form or number > narrowed):
             joined.append((f"t{number}", table))
     body = f"FROM {' '.join(sources)} WHERE {' AND '.join(conditions)}"
-    return random.choice(ENDINGS).format(last=joined[-1][0], body=body) + ";"
+    return random.choice(endings).format(last=joined[-1][0], body=body)

@@ -13,7 +13,7 @@ from random import Random
 from statistics import median
 
 from ..cases import BenchmarkError
-from ..generated_queries import generated_queries
+from ..generated_queries import generated_queries, respelled_queries
 from ..results import Step
 from ..trial import TooSlowError
 from .driver import Driver
@@ -29,6 +29,7 @@ class Queries(Driver):
                 name, _, sql = entry.partition("\n")
                 yield f"{path.stem}: {name}", sql
         yield from generated_queries(int(self.case.number("seed")), int(self.case.number("generated")))
+        yield from respelled_queries(int(self.case.number("seed")), int(self.case.number("respelled")))
 
     def run(self, name: str, sql: str) -> Step:
         step, random = Step(name=name, statement=sql.strip()), Random(name)
@@ -54,4 +55,8 @@ class Queries(Driver):
             "transfer": random.randint(1, rows),
             "day": date(2026, 1, 10) + timedelta(random.randrange(340)),
         }
+        # By a generator of their own, so that the other values stay those of earlier runs.
+        lists = Random(str(values))
+        for name, count in [("accounts", rows // 11), ("transfers", rows)]:
+            values[name] = "{" + ",".join(str(lists.randint(2, count)) for _ in range(200)) + "}"
         return "".join(f"\\set {name} {value}\n" for name, value in values.items())
