@@ -121,6 +121,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The path of a statement, and BOLT](the-statement-path.md)
 - [Flat programs, in one envelope](flat-programs.md)
 - [What other banks' transfers paid for](other-banks.md), and [cliffs in common spellings](cliffs-in-common-spellings.md)
+- [Locks in turn, and plans with a way back](locks-in-turn.md)
 - [Links between processes](links.md)
 - [Fewer frames for a transfer that is sent a statement at a time](fewer-frames.md)
 - [Five trips that need not be made](trips-not-made.md)

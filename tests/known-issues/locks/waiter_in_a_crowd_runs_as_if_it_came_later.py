@@ -2,7 +2,8 @@
 
 What a user sees: a request increments one row and waits for a second, and a later writer of the first row goes ahead
 of it. Or it reads, and then waits to increment. If a GRANT or a node's death comes meanwhile, its read shows what was
-committed during the wait. The outcome is always that of a later arrival, so only a view of the waits can tell it from a slow network.
+committed during the wait. The outcome is always that of a later arrival, so only a view of the waits can tell it
+from a slow network.
 
 Cause: a crowd is not sent back to wait at its statements (cache/src/stalls.rs). A commit's claims are all or nothing,
 and a second run takes new snapshots.

@@ -64,6 +64,7 @@ mod trigger_authors;
 mod turns;
 mod two_phase;
 mod type_links;
+pub mod usage;
 mod verifier;
 mod virtual_table;
 mod weight;
@@ -109,7 +110,9 @@ pub use partition::{
 };
 pub use policy::Policy;
 pub use publication::{Listing, Publication, Route};
-pub use references::{Cause, Children, Link, Obligation, already_modified, lock_parent_rows};
+pub use references::{
+    Cause, Children, Link, Obligation, Survey, already_modified, lock_parent_rows,
+};
 pub use refill::Refill;
 pub use replayed::ReplayedCatalogs;
 pub use resolver::{FoundType, SearchPath, TEMPORARY_SCHEMA_NAME};

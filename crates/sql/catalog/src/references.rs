@@ -10,9 +10,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, KeyRange, RowBatch, TreeId};
-use tidepool_txn::{EngineError, LockMode, Locked, RowKey, Scanner, Transaction, View, WaitPolicy};
+use tidepool_txn::{
+    EngineError, LockMode, Locked, RowKey, Scanner, Transaction, View, WaitPolicy, WriteMark,
+};
 use tidepool_types::{Context, Result, SqlError, Value, sql_error};
 
+use crate::usage::Path;
 use crate::{Catalog, CatalogSession, Departure, ForeignKey, Index, ObjectId, Table};
 
 const ROWS_PER_SCAN: usize = 1024;
@@ -40,6 +43,18 @@ pub enum Cause {
     /// locks it until the commit, so the holder of the lock can count the newest rows that have it.
     KeyTaken,
     KeyGivenUp,
+}
+
+/// The moment at which the children of many parents are looked for.
+pub struct Survey {
+    view: View,
+    writes: WriteMark,
+}
+
+impl Survey {
+    pub fn begin(transaction: &Transaction) -> Survey {
+        Survey { view: transaction.latest_view(), writes: transaction.mark_writes() }
+    }
 }
 
 /// A foreign key with its two tables, whose table locks the transaction has entered.
@@ -130,6 +145,15 @@ impl Link {
         (best.1, best.2)
     }
 
+    fn path_in(&self, tree: TreeId, prefix: &Key) -> Path {
+        match prefix.is_empty() {
+            true => Path::whole(&self.child),
+            false => {
+                Path::by_key(&self.child, self.child.indexes.iter().position(|it| it.tree == tree))
+            }
+        }
+    }
+
     /// The rows that make this reference. Writes made from now on don't count.
     pub fn children<'a>(
         &'a self,
@@ -137,16 +161,45 @@ impl Link {
         reference: &'a [Value],
     ) -> Children<'a> {
         let (view, (tree, prefix)) = (transaction.latest_view(), self.place_of_children(reference));
+        self.path_in(tree, &prefix).count(1, 0);
         let unread = Some((tree, view.scan(tree, KeyRange::with_prefix(prefix), false)));
         Children { link: self, reference, view, unread, candidates: VecDeque::new() }
     }
 
+    /// [`Self::children`], from a survey that has found these. It looks again if the transaction may have added one since.
+    pub fn children_among<'a>(
+        &'a self,
+        survey: &Survey,
+        keys: Vec<Key>,
+        reference: &'a [Value],
+    ) -> Children<'a> {
+        let (transaction, (tree, prefix)) =
+            (survey.view.transaction(), self.place_of_children(reference));
+        let is_child = |row: &[u8]| {
+            tree != self.child.tree || !matches!(self.matching(row, reference), Ok(None))
+        };
+        if transaction.may_have_put_since(
+            survey.writes,
+            (tree, &KeyRange::with_prefix(prefix)),
+            is_child,
+        ) {
+            return self.children(transaction, reference);
+        }
+        let view = survey.view.with_later_writes();
+        Children { link: self, reference, view, unread: None, candidates: keys.into() }
+    }
+
     /// For each reference: the keys of all rows that may make it, unless they are many. The parents must have been locked for
     /// deletion before the view began, so that no one else can add a child.
-    async fn survey(&self, view: &View, references: &[&[Value]]) -> Result<Vec<Option<Vec<Key>>>> {
+    pub async fn survey(
+        &self,
+        Survey { view, .. }: &Survey,
+        references: &[&[Value]],
+    ) -> Result<Vec<Option<Vec<Key>>>> {
         let mut found = Vec::with_capacity(references.len());
         for some in references.chunks(SCANS_AT_ONCE) {
             let (tree, prefix) = self.place_of_children(some[0]);
+            self.path_in(tree, &prefix).count(if prefix.is_empty() { 1 } else { some.len() }, 0);
             if prefix.is_empty() {
                 return self.survey_whole_table(view, references).await;
             }
@@ -213,7 +266,8 @@ impl Link {
         Ok(keys)
     }
 
-    fn matching(&self, row: &[u8], reference: &[Value]) -> Result<Option<Vec<Value>>> {
+    /// The values of a stored row, if it makes the reference.
+    pub fn matching(&self, row: &[u8], reference: &[Value]) -> Result<Option<Vec<Value>>> {
         let mut values = Vec::with_capacity(self.child.columns.len());
         self.child.decode_row(row, &mut values)?;
         let made = self.key().columns.iter().map(|&position| &values[usize::from(position)]);
@@ -533,11 +587,11 @@ async fn find_childless(
     {
         by_key.entry((it.child, it.key)).or_default().push(place);
     }
-    let (view, mut is_childless) = (transaction.latest_view(), vec![false; linked.len()]);
+    let (survey, mut is_childless) = (Survey::begin(transaction), vec![false; linked.len()]);
     for places in by_key.into_values() {
         let references = Vec::from_iter(places.iter().map(|&it| &linked[it].2.reference[..]));
         for (&place, keys) in
-            places.iter().zip(linked[places[0]].1.survey(&view, &references).await?)
+            places.iter().zip(linked[places[0]].1.survey(&survey, &references).await?)
         {
             is_childless[place] = keys.is_some_and(|it| it.is_empty());
         }

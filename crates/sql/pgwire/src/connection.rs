@@ -611,7 +611,9 @@ async fn handle_rarer(
         Message::Flush => return Ok(Next::Flush),
         // The rest of a COPY that has failed.
         Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => {}
-        Message::FunctionCall => return Err(SqlError::unsupported("the fast-path function call")),
+        Message::FunctionCall => {
+            return Err(SqlError::unsupported("the fast-path function call").about_large_objects());
+        }
         Message::Terminate => return Ok(Next::Terminate),
         common => unreachable!("{common:?} has been handled"),
     }

@@ -352,6 +352,40 @@ impl Expression {
         Inputs::new(inputs, inputs, context).value(&self.expr).map(Some)
     }
 
+    /// If it is `input || elements` or the like, and that input is an array with one dimension: the elements.
+    pub fn appended_to(
+        &self,
+        input: usize,
+        inputs: &[Value],
+        context: &Context,
+    ) -> Result<Option<Vec<Value>>> {
+        let Expr::Apply(crate::expr::Operation::Function(function), arguments) = &self.expr else {
+            return Ok(None);
+        };
+        let ([Expr::Parameter(first), addition], Some(Value::Array(array))) =
+            (&arguments[..], inputs.get(input))
+        else {
+            return Ok(None);
+        };
+        let is_flat = |it: &tidepool_types::Array| it.inner.is_empty() && !it.is_vector;
+        if *first != input
+            || self.may_wait
+            || self.reads_clock
+            || !matches!(function.name, "||" | "array_append" | "array_cat")
+            || function.arguments[0].element().is_none()
+            || !is_flat(array)
+            || array.elements.is_empty()
+        {
+            return Ok(None);
+        }
+        let value = Inputs::new(inputs, inputs, context).value(addition)?;
+        Ok(match (function.arguments[1].element(), value) {
+            (None, element) => Some(vec![element]),
+            (Some(_), Value::Array(more)) if is_flat(&more) => Some(more.elements.clone()),
+            _ => None,
+        })
+    }
+
     pub async fn evaluate(&self, host: &mut dyn Host, inputs: &[Value]) -> Result<Value> {
         Ok(self.find_value(host, inputs).await?.into())
     }

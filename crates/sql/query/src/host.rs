@@ -262,6 +262,22 @@ pub trait Host {
         Default::default()
     }
 
+    fn preferences(&self) -> crate::Preferences {
+        Default::default()
+    }
+
+    /// For a plan that was chosen for one run, in place of the one that was admitted.
+    fn note_plan(&self, _plan: &Arc<crate::Plan>) {}
+
+    /// Takes those of the first advisory locks that are free, given the arguments of calls that are sure to come.
+    fn lock_advisory_ahead<'a>(
+        &'a mut self,
+        _function: &'a HostFunction,
+        _calls: Vec<Vec<Value>>,
+    ) -> Pending<'a, ()> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// What makes a worker's host act like this one: its role, settings and clock. No two teams have one number.
     fn credentials(&self, _team: u64) -> Vec<u8> {
         Vec::new()

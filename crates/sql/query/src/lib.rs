@@ -58,6 +58,7 @@ pub use parse::{
     parse_type_name, scan_tokens, with_deep_stack,
 };
 pub use pg_query::{NodeEnum, ParserOptions, protobuf as ast};
+pub use plan::Preferences;
 pub use pushdown::SqlPushdown;
 pub use reading::Reading;
 pub use statement::{Command, OutputColumn, Plan};

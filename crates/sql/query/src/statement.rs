@@ -244,6 +244,16 @@ impl Plan {
         bytes
     }
 
+    /// In the planner's units.
+    pub fn cost(&self) -> f64 {
+        self.program.cost()
+    }
+
+    /// What EXPLAIN would show, without the constants.
+    pub fn describe(&self) -> String {
+        crate::execute::outline(&self.program)
+    }
+
     pub fn command(&self) -> Command {
         self.command
     }

@@ -208,6 +208,13 @@ impl AdvisoryLocks {
         !call.shown.is_for_transaction || is_held(LockMode::Share) || is_held(LockMode::Update)
     }
 
+    /// For calls of one function that are about to be made in this order.
+    pub async fn lock_ahead(&self, transaction: &Transaction, calls: Vec<Call>) -> Result<()> {
+        let own = calls.into_iter().take_while(|call| !self.needs_holder(call));
+        let turns = Vec::from_iter(own.map(|call| vec![(call.key, call.mode)]));
+        Ok(transaction.lock_in_turn(&turns).await.map(drop)?)
+    }
+
     /// Returns whether it has the lock, which it always has if it may wait.
     pub async fn lock(&mut self, transaction: &Transaction, call: Call) -> Result<bool> {
         let needs_holder = self.needs_holder(&call);

@@ -31,6 +31,8 @@ pub trait Courier {
 pub enum Inquiry {
     Statements,
     ResetStatements,
+    Relations,
+    ResetRelations,
     /// How many sessions this role has.
     Logins(ObjectId),
 }
@@ -39,6 +41,7 @@ pub enum Inquiry {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Finding {
     pub statements: Vec<StatementUsage>,
+    pub relations: Vec<(ObjectId, tidepool_catalog::usage::RelationUsage)>,
     pub logins: usize,
 }
 
@@ -50,6 +53,8 @@ impl NodeSessions {
                 finding.statements = StatementUsage::sum(tables.iter().flat_map(|it| it.read()));
             }
             Inquiry::ResetStatements => tables.iter().for_each(|table| table.reset()),
+            Inquiry::Relations => finding.relations = tidepool_catalog::usage::read(),
+            Inquiry::ResetRelations => tidepool_catalog::usage::reset(),
             Inquiry::Logins(role) => finding.logins = self.count_of(role),
         }
         finding

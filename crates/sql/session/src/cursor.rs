@@ -67,6 +67,12 @@ impl Cursor {
         self.running.iter_mut().for_each(|execution| execution.fetch_first(rows));
     }
 
+    /// See [`Execution::plan_for_first_rows`].
+    pub fn declared(mut self) -> Cursor {
+        self.running.iter_mut().for_each(|execution| execution.plan_for_first_rows());
+        self
+    }
+
     /// For WHERE CURRENT OF.
     pub async fn locked_value(
         &self,

@@ -47,6 +47,7 @@ pub(crate) const DECLARED: &[HostFunction] = &[
     function("pg_indexes_size", "regclass -> int8", Volatile),
     function("pg_relation_size", "regclass -> int8", Volatile),
     function("pg_relation_size", "regclass, text -> int8", Volatile),
+    function("pg_stat_reset", "-> void", Volatile),
     function("pg_stat_statements_reset", "-> void", Volatile),
     function("pg_table_size", "regclass -> int8", Volatile),
     function("pg_total_relation_size", "regclass -> int8", Volatile),
@@ -185,7 +186,12 @@ impl Session {
                     (self.blocking_pids(id.as_int()? as i32).await, suspects.as_array()?);
                 blockers.as_array()?.elements.iter().any(|it| suspects.elements.contains(it)).into()
             }
-            ("pg_stat_statements_reset", []) => self.reset_statements().await?,
+            (name @ "pg_stat_statements_reset", []) => {
+                self.reset_statistics(name, crate::Inquiry::ResetStatements).await?
+            }
+            (name @ "pg_stat_reset", []) => {
+                self.reset_statistics(name, crate::Inquiry::ResetRelations).await?
+            }
             (
                 name @ ("pg_database_size"
                 | "pg_indexes_size"

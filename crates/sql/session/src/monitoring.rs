@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidepool_base::{KeyRange, TreeId};
+use tidepool_catalog::usage::{self, RelationUsage};
 use tidepool_catalog::{Column, Object, ObjectId, Relation, Viewer, VirtualSource, VirtualTable};
 use tidepool_query::Host;
 use tidepool_types::{Result, Type, Value, bail, sql_error};
@@ -12,6 +13,7 @@ use tidepool_types::{Result, Type, Value, bail, sql_error};
 use crate::{Courier, Delivery, Inquiry, NodeSessions, Session, Severity, Signal, StatementUsage};
 
 const STATEMENTS: ObjectId = ObjectId(15903);
+const RELATIONS: ObjectId = ObjectId(15904);
 const PAGE_BYTES: u64 = 8192;
 /// The stores hear of new pages only at a checkpoint. So a tree up to this size is read instead.
 const SMALL_TREE_BYTES: u64 = 256 << 10;
@@ -72,6 +74,38 @@ pub(crate) fn statements_view(
     })
 }
 
+/// What `pg_stat_all_tables` and its kin count.
+pub(crate) fn relations_view(
+    node: Arc<NodeSessions>,
+    courier: Option<Rc<dyn Courier>>,
+) -> VirtualSource {
+    let counts =
+        ["scans", "rows_read", "inserted", "updated", "deleted"].map(|name| (name, Type::Int8));
+    let columns = [("relid", Type::Oid)].into_iter().chain(counts);
+    VirtualTable {
+        id: RELATIONS,
+        schema: ObjectId::SYSTEM_SCHEMA,
+        name: "tidepool_relation_usage".to_owned(),
+        columns: columns.map(|(name, of)| Column::new(name.to_owned(), of)).collect(),
+        shows_catalog: false,
+    }
+    .with_rows(move |viewer| {
+        let findings = node.inquire(courier.as_deref(), Inquiry::Relations);
+        Box::pin(async move {
+            let all = usage::sum(findings.await.into_iter().flat_map(|finding| finding.relations));
+            let row = |(id, it): (ObjectId, RelationUsage)| {
+                let counts = [it.scans, it.rows_read, it.inserted, it.updated, it.deleted];
+                [id.into()].into_iter().chain(counts.map(|it| Value::Int(it as i64))).collect()
+            };
+            Ok(all
+                .into_iter()
+                .filter(|it| viewer.catalog.relation(it.0).is_some())
+                .map(row)
+                .collect())
+        })
+    })
+}
+
 fn row_of(viewer: &Viewer, statement: StatementUsage) -> Vec<Value> {
     let StatementUsage { role, database, query_id, query, usage } = statement;
     let may_watch = viewer.may_watch(role);
@@ -92,14 +126,15 @@ fn row_of(viewer: &Viewer, statement: StatementUsage) -> Vec<Value> {
 }
 
 impl Session {
-    pub(crate) async fn reset_statements(&mut self) -> Result<Value> {
+    pub(crate) async fn reset_statistics(
+        &mut self,
+        function: &str,
+        inquiry: Inquiry,
+    ) -> Result<Value> {
         if !self.catalog.last_seen().is_superuser(self.binder.role()) {
-            bail!(
-                INSUFFICIENT_PRIVILEGE,
-                "permission denied for function pg_stat_statements_reset"
-            );
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for function {function}");
         }
-        self.thread.inquire(Inquiry::ResetStatements).await;
+        self.thread.inquire(inquiry).await;
         Ok(Value::Void)
     }
 

@@ -5,10 +5,12 @@
 //! its *samples* back until they are final. Later waits are added to the last one, and a rerun
 //! drops them.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_catalog::ObjectId;
+use tidepool_query::Plan;
 
 use crate::clock::now;
 use crate::login::Login;
@@ -23,6 +25,7 @@ struct Sample {
     rows: u64,
     /// It only fetched more rows of a call that has been counted.
     is_sequel: bool,
+    plan: Option<Arc<Plan>>,
 }
 
 pub(crate) struct Samples {
@@ -31,11 +34,20 @@ pub(crate) struct Samples {
     held: Vec<Sample>,
     /// When the last statement ended.
     worked_until: i64,
+    /// If slow statements are logged: when the present one began, and the costliest plan that was chosen for it or its functions.
+    costliest: RefCell<Option<(i64, Arc<Plan>)>>,
 }
 
 impl Samples {
     pub fn new(table: Arc<Table>) -> Samples {
-        Samples { table, held: Vec::new(), worked_until: now() }
+        Samples { table, held: Vec::new(), worked_until: now(), costliest: RefCell::default() }
+    }
+
+    pub fn note_plan(&self, plan: &Arc<Plan>, began: i64) {
+        let costliest = &mut *self.costliest.borrow_mut();
+        if costliest.as_ref().is_none_or(|it| it.0 != began || it.1.cost() < plan.cost()) {
+            *costliest = Some((began, plan.clone()));
+        }
     }
 
     pub fn keep_warm(&self) {
@@ -57,7 +69,8 @@ impl Samples {
     ) {
         self.worked_until = now();
         let micros = (self.worked_until - began).max(0) as u64;
-        self.held.push(Sample { prepared: prepared.clone(), role, micros, rows, is_sequel });
+        let plan = self.costliest.take().filter(|it| it.0 == began).map(|it| it.1);
+        self.held.push(Sample { prepared: prepared.clone(), role, micros, rows, is_sequel, plan });
     }
 
     /// Adds the time `since` then, and some rows, to the last statement.
@@ -72,7 +85,7 @@ impl Samples {
     /// Makes the samples final, and logs those that took `slow_micros` or longer.
     #[inline]
     pub fn count(&mut self, login: &Login, slow_micros: Option<u64>) {
-        for Sample { prepared, role, micros, rows, is_sequel } in self.held.drain(..) {
+        for Sample { prepared, role, micros, rows, is_sequel, plan } in self.held.drain(..) {
             let mut last = prepared.last_entry.0.borrow_mut();
             let caller = (role, login.database);
             last.take_if(|entry| entry.caller != caller);
@@ -82,6 +95,7 @@ impl Samples {
             usage.calls = u64::from(!is_sequel);
             entry.usage.lock().add(&usage);
             if slow_micros.is_some_and(|limit| micros >= limit) {
+                let plan = plan.as_deref().or(prepared.plan());
                 tracing::info!(
                     target: "slow",
                     duration_ms = micros as f64 / 1e3,
@@ -91,6 +105,7 @@ impl Samples {
                     rows,
                     query_id = entry.query_id,
                     statement = entry.query,
+                    plan = plan.map(Plan::describe),
                     "slow statement"
                 );
             }

@@ -499,6 +499,30 @@ impl Host for Session {
         }
     }
 
+    fn preferences(&self) -> tidepool_query::Preferences {
+        self.settings.preferences
+    }
+
+    fn note_plan(&self, plan: &Arc<tidepool_query::Plan>) {
+        if self.settings.slow_statement_micros.is_some() {
+            self.samples.note_plan(plan, self.statement_began);
+        }
+    }
+
+    fn lock_advisory_ahead<'a>(
+        &'a mut self,
+        function: &'a HostFunction,
+        calls: Vec<Vec<Value>>,
+    ) -> Pending<'a, ()> {
+        Box::pin(async move {
+            let call = |arguments: &Vec<Value>| {
+                crate::advisory::Call::new(function.name, arguments, self.login.database)
+            };
+            let calls = calls.iter().map(call).collect::<Result<_>>()?;
+            self.advisory.lock_ahead(self.transaction(), calls).await
+        })
+    }
+
     fn credentials(&self, team: u64) -> Vec<u8> {
         self.credentials_for(team)
     }

@@ -24,6 +24,7 @@ impl ThreadSessions {
         views.extend(tidepool_feed::views(&engine));
         views.push(crate::monitoring::statements_view(node.clone(), courier.clone()));
         views.push(crate::settings::login_rules_view());
+        views.push(crate::monitoring::relations_view(node.clone(), courier.clone()));
         views.push(crate::two_phase::prepared_view(engine.clone()));
         let statistics = Arc::<statistics::Table>::default();
         node.statistics.lock().push(statistics.clone());

@@ -371,7 +371,7 @@ impl Session {
         {
             return Err(SqlError::unsupported("a cursor WITH HOLD or SCROLL that locks rows"));
         }
-        let cursor = self.open_cursor(&query, arguments, scroll).await?;
+        let cursor = self.open_cursor(&query, arguments, scroll).await?.declared();
         let formats = if has(BINARY) { Formats::Binary } else { Formats::Text };
         self.add_cursor(&declare.portalname, cursor, formats, has(WITH_HOLD))?;
         Ok(Outcome::done("DECLARE CURSOR"))

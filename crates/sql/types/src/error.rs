@@ -85,6 +85,14 @@ impl SqlError {
         self
     }
 
+    /// For a refusal of what is used for nothing else.
+    pub fn about_large_objects(self) -> SqlError {
+        self.with_hint(
+            "There are no large objects. Keep the value in a column of type bytea or text. \
+             In Hibernate, write @JdbcTypeCode(SqlTypes.LONGVARBINARY) or LONGVARCHAR in place of @Lob.",
+        )
+    }
+
     pub fn with_hint(mut self, hint: impl Into<String>) -> SqlError {
         self.hint = Some(hint.into());
         self

@@ -130,7 +130,10 @@ impl Function {
         }
         if !Function::exists(name) && (builtin::is_missing(name) || Type::from_name(name).is_err())
         {
-            return Err(SqlError::unsupported(format_args!("function {name}")));
+            let error = SqlError::unsupported(format_args!("function {name}"));
+            let is_of_large_objects =
+                name.starts_with("lo_") || matches!(name, "loread" | "lowrite");
+            return Err(if is_of_large_objects { error.about_large_objects() } else { error });
         }
         let overloads = builtin::candidates(name, arguments);
         let chosen = choose(name, overloads.iter().map(|overload| &overload.signature), arguments);

@@ -57,6 +57,13 @@ fn slow_and_denied_statements_are_logged_and_monitors_see_all() {
     let logs = |what, sql| log.lines().any(|line| line.contains(what) && line.contains(sql));
     assert!(logs("slow statement", "SELECT pg_sleep($1), $2"), "{log}");
     assert!(logs("denied", "SELECT * FROM vault WHERE pin = $1"), "{log}");
+    rows(admin, "INSERT INTO vault VALUES ('sesame')");
+    rows(&mut cluster.connect(1), "SELECT pg_sleep(0.2) FROM vault WHERE pin LIKE 'sesame%'");
+    let log = log_of(&cluster, "node1");
+    assert!(
+        log.lines().any(|it| it.contains("slow statement") && it.contains("Seq Scan on vault")),
+        "{log}"
+    );
     assert!(!log.contains("sesame"), "{log}");
 
     let watcher = &mut log_in(&cluster, 0, "watcher").unwrap();
@@ -141,4 +148,41 @@ fn sizes_progress_and_the_times_of_a_plans_steps() {
 fn unknown_outcomes_are_counted_from_zero_so_that_the_first_raises_the_alert() {
     let metrics = start("--nodes 1").process("node0").get("/metrics").unwrap();
     assert!(metrics.contains("tidepool_engine_errors_total{sqlstate=\"08007\"} 0\n"));
+}
+
+#[test]
+fn scans_and_rows_are_counted_for_each_table_and_index_across_nodes() {
+    let cluster = start("--nodes 3");
+    let [first, second, watcher] = &mut [0, 1, 2].map(|node| cluster.connect(node));
+    rows(
+        first,
+        "CREATE TABLE t (id int PRIMARY KEY, owner int, n int); CREATE INDEX used ON t (owner); CREATE INDEX unused ON t (n, owner);
+         CREATE TABLE child (t int REFERENCES t); CREATE INDEX for_the_key ON child (t);
+         INSERT INTO t SELECT g, g / 4, g % 97 FROM generate_series(1, 20000) g; ANALYZE; SELECT pg_stat_reset()",
+    );
+    rows(first, "SELECT count(*) FROM t WHERE id + n = 0");
+    rows(second, "SELECT * FROM t WHERE id = 7");
+    rows(second, "SELECT * FROM t WHERE owner = 9");
+    rows(first, "INSERT INTO t VALUES (-1), (-2), (-3)");
+    rows(second, "UPDATE t SET n = 5 WHERE id = -1");
+    rows(second, "UPDATE t SET n = 5 WHERE id = -2");
+    rows(first, "DELETE FROM t WHERE id = -3");
+    let tables =
+        "SELECT seq_scan, seq_tup_read, idx_scan, idx_tup_fetch, n_tup_ins, n_tup_upd, n_tup_del
+        FROM pg_stat_user_tables WHERE relname = 't'";
+    assert_eq!(rows(watcher, tables), ["1|20000|5|8|3|2|1"]);
+    let indexes =
+        "SELECT indexrelname, idx_scan, idx_tup_read FROM pg_stat_user_indexes ORDER BY 1";
+    assert_eq!(rows(watcher, indexes), ["for_the_key|1|0", "t_pkey|4|4", "unused|0|0", "used|1|4"]);
+}
+
+#[test]
+fn a_large_object_is_refused_with_what_to_write_instead() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    let error = client.batch_execute("SELECT lo_from_bytea(0, 'signed')").unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert!(error.code().code() == "0A000" && error.hint().unwrap().contains("bytea"));
+    let for_drivers = "SELECT count(*) FROM pg_proc WHERE proname IN ('lo_creat', 'lo_open', 'lowrite', 'loread')";
+    assert_eq!(rows(client, for_drivers), ["4"]);
 }

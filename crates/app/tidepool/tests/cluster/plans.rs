@@ -1,6 +1,6 @@
 //! What plans cost in round trips, which only a cluster counts.
 
-use tidepool_testbed::rows;
+use tidepool_testbed::{Client, rows};
 
 use crate::start;
 
@@ -29,4 +29,104 @@ fn an_accounts_last_postings_are_read_from_all_partitions_at_once() {
     let trips = plan.iter().find_map(|line| line.split_once("Round Trips: ")).expect("a count");
     // The snapshot, the count of partitions, the entries and the rows. A range that crosses into another leaf may take one more.
     assert!(trips.1.parse::<u32>().unwrap() <= 6, "{plan:#?}");
+}
+
+const PAYMENTS: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, name text); INSERT INTO accounts SELECT g, 'n' || g FROM generate_series(0, 4999) g;
+    CREATE TABLE payments (id uuid PRIMARY KEY, made int NOT NULL, account int, amount int, tags jsonb);
+    INSERT INTO payments SELECT md5(g::text)::uuid, g / 2, g * 79 % 5000, g % 10000,
+        jsonb_build_object('rail', g % 3, 'old', g < 3000, 'ref', g) FROM generate_series(1, 30000) g;
+    CREATE INDEX by_time ON payments (made); CREATE INDEX by_tags ON payments USING gin (tags); ANALYZE";
+
+fn page_operations(client: &mut Client, query: &str) -> u32 {
+    let plan = rows(client, &format!("EXPLAIN ANALYZE {query}"));
+    let count = |label| plan.iter().find_map(|line| line.strip_prefix(label)?.parse::<u32>().ok());
+    count("Local Hits: ").unwrap() + count("Remote Operations: ").unwrap()
+}
+
+#[test]
+fn a_search_for_the_newest_matches_changes_course_if_they_are_not_where_it_thought() {
+    let cluster = start("--nodes 2");
+    let client = &mut cluster.connect(0);
+    client.batch_execute(PAYMENTS).unwrap();
+    for condition in [
+        "amount = 4711",
+        "amount % 5000 = 11 AND made < 14000",
+        "amount < 5000",
+        r#"tags @> '{"rail": 1}'"#,
+        r#"tags @> '{"ref": 77}'"#,
+        r#"tags @> '{"old": true}'"#,
+    ] {
+        for from in ["payments p", "payments p JOIN accounts a ON a.id = account"] {
+            let query = |order| {
+                format!(
+                    "SELECT p.id FROM {from} WHERE {condition} ORDER BY {order} DESC, p.id LIMIT 20 OFFSET 1"
+                )
+            };
+            assert_eq!(
+                rows(client, &query("made")),
+                rows(client, &query("made + 0")),
+                "{condition}"
+            );
+            let most = if condition.contains("rail") { 1000 } else { 10_000 };
+            let spent = page_operations(client, &query("made"));
+            assert!(spent < most, "{spent} for {}", query("made"));
+        }
+    }
+}
+
+#[test]
+fn a_cursor_gives_its_first_rows_without_a_sort() {
+    let cluster = start("--nodes 2");
+    let client = &mut cluster.connect(0);
+    client.batch_execute(PAYMENTS).unwrap();
+    let query = "SELECT made, name FROM payments p JOIN accounts a ON a.id = account ORDER BY made";
+    let read =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'payments'";
+    for (fraction, reads_all) in [("0.1", false), ("1", true)] {
+        let settings =
+            format!("SELECT FROM pg_stat_reset(); SET cursor_tuple_fraction = {fraction}");
+        client.batch_execute(&settings).unwrap();
+        let first =
+            rows(client, &format!("BEGIN; DECLARE c CURSOR FOR {query}; FETCH 1 FROM c; COMMIT"));
+        assert_eq!(first, ["0|n79"]);
+        assert_eq!(rows(client, read)[0].parse::<u32>().unwrap() >= 30_000, reads_all);
+    }
+}
+
+#[test]
+fn the_planners_switches_overrule_its_choice() {
+    let cluster = start("--nodes 1 --threads 1");
+    let client = &mut cluster.connect(0);
+    client.batch_execute(PAYMENTS).unwrap();
+    let join = "SELECT sum(amount), min(name) FROM payments JOIN accounts a ON a.id = account";
+    for (settings, query, avoided) in [
+        ("enable_seqscan", "SELECT sum(amount) FROM payments WHERE made > 100", "Seq Scan"),
+        (
+            "enable_indexscan enable_bitmapscan",
+            "SELECT sum(amount) FROM payments WHERE made < 100",
+            "by_time",
+        ),
+        (
+            "enable_bitmapscan",
+            r#"SELECT amount FROM payments WHERE tags @> '{"ref": 7}'"#,
+            "by_tags",
+        ),
+        ("enable_sort", "SELECT made, made + 0 * amount FROM payments ORDER BY made", "Sort"),
+        ("enable_hashjoin", join, "Hash Join"),
+        ("enable_nestloop", &format!("{join} WHERE made = 5"), "Batched Lookup"),
+    ] {
+        let shows = |client: &mut Client| {
+            rows(client, &format!("EXPLAIN {query}")).concat().contains(avoided)
+        };
+        let answer = rows(client, query);
+        assert!(shows(client), "{query}");
+        settings
+            .split(' ')
+            .for_each(|it| client.batch_execute(&format!("SET {it} = off")).unwrap());
+        assert!(!shows(client), "{settings}");
+        assert_eq!(rows(client, query), answer);
+        client.batch_execute("RESET ALL").unwrap();
+        assert!(shows(client), "{query}");
+    }
 }

@@ -1,9 +1,11 @@
 //! Taking many locks before their statement comes to the rows, and no more than fit into memory.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidepool_base::TreeId;
+use tidepool_base::{Change, KeyRange, TreeId, mark};
 
+use super::buffer::{Slot, Step};
 use super::locks::Grant;
 use super::{Result, Transaction};
 use crate::{LockMode, Request, RowKey, WaitPolicy};
@@ -12,6 +14,13 @@ const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
 /// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
 const FIRST_LOCKS_AHEAD: usize = 32;
 const GROWTH_OF_LOCKS_AHEAD: usize = 8;
+
+/// A moment among a transaction's writes.
+#[derive(Clone, Copy)]
+pub struct WriteMark {
+    step: Step,
+    batches: usize,
+}
 
 /// How many of each tree's rows one request may lock ahead.
 #[derive(Default)]
@@ -56,7 +65,65 @@ impl Transaction {
         self.lock_while_narrow(rows, mode, WaitPolicy::Skip).await
     }
 
-    /// The same for keys to be inserted, except that it may give up if one is taken.
+    /// For a statement that is about to take these locks, one turn after another. Takes those of the first turns without a wait,
+    /// and returns how many turns have them all. So it never holds a later lock while it waits for an earlier one.
+    pub async fn lock_in_turn(&self, turns: &[Vec<(RowKey, LockMode)>]) -> Result<usize> {
+        if self.state().attempt.staging.is_staged() {
+            return Ok(0);
+        }
+        let is_held = |(row, mode): &(RowKey, LockMode)| self.lock_held(row) >= Some(*mode);
+        let mut wanted = BTreeMap::<(Reverse<LockMode>, TreeId), Vec<RowKey>>::new();
+        let lacking = Vec::from_iter(
+            turns.iter().map(|it| Vec::from_iter(it.iter().filter(|it| !is_held(it)))),
+        );
+        // One that it has waited for must first be told from any successor.
+        let is_plain =
+            |it: &&Vec<&(RowKey, LockMode)>| !it.iter().any(|it| self.has_awaited_in(it.0.tree));
+        for (row, mode) in lacking.iter().take_while(is_plain).flatten() {
+            wanted.entry((Reverse(*mode), row.tree)).or_default().push(row.clone());
+        }
+        for ((Reverse(mode), _), rows) in wanted {
+            self.lock_free(&rows, mode).await?;
+        }
+        let served = turns.iter().take_while(|turn| turn.iter().all(is_held)).count();
+        let kept = BTreeSet::from_iter(turns[..served].iter().flatten().map(|it| &it.0));
+        let later =
+            lacking[served..].iter().flatten().map(|it| &it.0).filter(|it| !kept.contains(it));
+        mark!(locks_are_taken_in_turn, served > 0);
+        mark!(later_turns_give_locks_back, served < turns.len());
+        self.unlock_all_unused(&Vec::from_iter(later.cloned())).await.map(|()| served)
+    }
+
+    /// Whether it inserts without a request, as a worker may.
+    pub fn assumes_new_keys_free(&self) -> bool {
+        self.state().assumes_free_since().is_some()
+    }
+
+    /// For [`Self::may_have_put_since`].
+    pub fn mark_writes(&self) -> WriteMark {
+        WriteMark { step: self.next_step(), batches: self.count_batches() }
+    }
+
+    pub(super) fn count_batches(&self) -> usize {
+        self.state().spill.as_ref().map_or(0, |it| it.count_batches())
+    }
+
+    /// Whether it may have written a row in the range that `is_such`.
+    pub fn may_have_put_since(
+        &self,
+        mark: WriteMark,
+        (tree, range): (TreeId, &KeyRange),
+        is_such: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        let is_put = |(_, slot): (usize, &Slot)| match slot.newest().filter(|it| it.0 >= mark.step)
+        {
+            Some((_, Change::Put(row))) => is_such(row),
+            other => matches!(other, Some((_, Change::Edit(_)))),
+        };
+        self.count_batches() != mark.batches || self.state().buffer.range(tree, range).any(is_put)
+    }
+
+    /// [`Self::lock_ahead`] for keys to be inserted, except that it may give up if one is taken.
     pub async fn lock_all_to_insert(&self, rows: &[RowKey]) -> Result<()> {
         // A rehearsal's keys may come of stale rows, and so be taken, and be others than its performance's.
         if self.state().attempt.staging.is_staged() {

@@ -10,7 +10,7 @@
 
 use tidepool_base::{Timestamp, TreeId};
 
-use super::{Locked, Result, Transaction, View};
+use super::{Locked, Result, State, Transaction, View};
 use crate::{Awaited, EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
 fn marks_of(row: &RowKey) -> [RowKey; 2] {
@@ -130,10 +130,21 @@ impl Transaction {
 
     /// For a row with unique keys that it has just moved from this key.
     pub async fn note_move(&self, row: &RowKey) -> Result<()> {
-        let written = self.last_written(RowKey::LAST_MOVES.map(|it| row.marked(it)).into()).await?;
-        let older = RowKey::LAST_MOVES[usize::from(written[1] < written[0])];
-        let buffer = &mut self.state().buffer;
+        if !self.state().older_moves.contains_key(row) {
+            self.prepare_moves(std::slice::from_ref(row)).await?;
+        }
+        let State { buffer, older_moves, .. } = &mut *self.state();
+        let older = older_moves.remove(row).expect("it was looked up");
         buffer.mark(buffer.position(row).expect("it was just deleted"), older);
+        Ok(())
+    }
+
+    /// Spares [`Self::note_move`] its round trip, for rows that are locked and about to move.
+    pub async fn prepare_moves(&self, rows: &[RowKey]) -> Result<()> {
+        let marks = rows.iter().flat_map(|row| RowKey::LAST_MOVES.map(|it| row.marked(it)));
+        let written = self.last_written(marks.collect()).await?;
+        let older = written.chunks(2).map(|it| RowKey::LAST_MOVES[usize::from(it[1] < it[0])]);
+        self.state().older_moves.extend(rows.iter().cloned().zip(older));
         Ok(())
     }
 

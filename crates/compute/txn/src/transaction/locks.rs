@@ -105,6 +105,19 @@ impl Transaction {
         self.state().buffer.find(row)?.mode
     }
 
+    /// The newest row at a key that it has locked for writing. `None` if it has not.
+    pub fn locked_row(&self, row: &RowKey) -> Option<Option<Row>> {
+        let state = self.state();
+        let slot = state
+            .buffer
+            .find(row)
+            .filter(|it| it.mode.is_some_and(LockMode::writes) && !it.is_increment())?;
+        match slot.newest() {
+            Some((_, change)) => Some(own_row(change).cloned()),
+            None => Some(slot.stable()?.row.clone()),
+        }
+    }
+
     /// Whether it has locked a key, and found no row there.
     pub fn has_found_free(&self, row: &RowKey) -> bool {
         self.state().buffer.find(row).and_then(Slot::stable).is_some_and(|it| it.row.is_none())

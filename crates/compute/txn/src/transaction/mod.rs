@@ -49,6 +49,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 
+pub use ahead::WriteMark;
 pub use assisting::Courtesy;
 use attempt::Attempt;
 use buffer::Buffer;
@@ -133,6 +134,8 @@ struct State {
     has_spilled: bool,
     awaited: identity::AwaitedRows,
     origins: emigration::Origins,
+    /// See [`Transaction::prepare_moves`]. It holds for as long as the rows stay locked.
+    older_moves: std::collections::BTreeMap<RowKey, u8>,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
     ended: bool,

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{KeyRange, Row, RowBatch, Timestamp, TransactionId, TreeId};
+use tidepool_base::{KeyRange, Row, RowBatch, Shortcut, Timestamp, TransactionId, TreeId};
 
 use super::{Result, View};
 use crate::{Cost, Engine, Reply, Request, Scan};
@@ -21,6 +21,8 @@ pub struct Scanner {
     program: Option<Arc<[u8]>>,
     /// The reply to the next request, if [`Self::read_ahead`] has made it already.
     ahead: Option<Reply>,
+    /// How many batches the transaction had spilled by then.
+    batches_before: usize,
 }
 
 /// A transaction that only carries one request, so that several can be under way at once.
@@ -35,7 +37,7 @@ impl Drop for Carrier {
 impl Scanner {
     pub(super) fn new(view: View, tree: TreeId, range: KeyRange, reverse: bool) -> Scanner {
         let rest = Some(range).filter(|range| !range.is_empty());
-        Scanner { view, tree, rest, reverse, program: None, ahead: None }
+        Scanner { view, tree, rest, reverse, program: None, ahead: None, batches_before: 0 }
     }
 
     /// Has the pages' owners run a [`crate::Pushdown`] program, whose output is then what the scan
@@ -60,17 +62,28 @@ impl Scanner {
         let [first, _, ..] = scanners else { return Ok(()) };
         let (snapshot, transaction) =
             (first.view.read_time().await?, first.view.transaction().clone());
+        let sees_spilled = |it: &Scanner| {
+            it.rest.as_ref().is_some_and(|range| it.view.may_see_spilled(it.tree, range))
+        };
+        let mut own = None;
+        if let Some(scanner) =
+            scanners.iter().find(|it| sees_spilled(it)).filter(|_| Shortcut::LocksInTurn.is_on())
+        {
+            own = Some(Box::pin(scanner.view.spilled_writes()).await?);
+        }
         let (engine, mut pending) = (&transaction.0.engine, Vec::new());
         for scanner in scanners {
+            let uncommitted = own.clone().filter(|_| sees_spilled(scanner));
             let Some(range) =
-                scanner.rest.clone().filter(|it| !scanner.view.may_see_spilled(scanner.tree, it))
+                scanner.rest.clone().filter(|_| uncommitted.is_some() || !sees_spilled(scanner))
             else {
                 continue;
             };
+            scanner.batches_before = transaction.count_batches();
             let carrier = Carrier(engine.clone(), engine.begin()?);
             let scan = scanner.scan(range, snapshot, wanted_rows);
             let lender = Some(transaction.id());
-            engine.submit(carrier.1, Request::Scan(Scan { lender, ..scan }));
+            engine.submit(carrier.1, Request::Scan(Scan { lender, uncommitted, ..scan }));
             pending.push((scanner, carrier));
         }
         let mut together = Cost::default();
@@ -148,7 +161,8 @@ impl Scanner {
             }
             // Writes that were in memory when it read ahead may have been spilled since.
             let sees_spilled = self.view.may_see_spilled(self.tree, &range);
-            let reply = match self.ahead.take().filter(|_| !sees_spilled) {
+            let is_current = !sees_spilled || self.batches_before == transaction.count_batches();
+            let reply = match self.ahead.take().filter(|_| is_current) {
                 Some(reply) => reply,
                 None => {
                     let own = if sees_spilled {

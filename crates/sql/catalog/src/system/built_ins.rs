@@ -19,7 +19,27 @@ pub(super) fn functions(rows: &mut Rows) {
         fill!(rows, prorettype: it.result.oid(), proargtypes: vector(it.arguments.iter().map(Type::oid)));
         fill!(rows, provariadic: it.arguments.last().filter(|_| signature.variadic).map_or(0, Type::oid));
     }
+    for (oid, name, result, arguments) in LARGE_OBJECT_FUNCTIONS {
+        row!(rows, oid: oid, proname: name, pronamespace: ObjectId::SYSTEM_SCHEMA, proowner: ObjectId::FIRST_ROLE);
+        fill!(rows, prolang: INTERNAL, prosrc: name, procost: 1.0_f32, proparallel: "u", proisstrict: true, prokind: "f");
+        fill!(rows, provolatile: "v", pronargs: arguments.len() as i32, prorettype: result.oid());
+        fill!(rows, proargtypes: vector(arguments.iter().map(Type::oid)));
+    }
 }
+
+/// Drivers look these up before they call one. If they were not listed, the driver would fail with an error of its own,
+/// and the application would not hear what to write instead.
+const LARGE_OBJECT_FUNCTIONS: [(u32, &str, Type, &[Type]); 9] = [
+    (715, "lo_create", Type::Oid, &[Type::Oid]),
+    (952, "lo_open", Type::Int4, &[Type::Oid, Type::Int4]),
+    (953, "lo_close", Type::Int4, &[Type::Int4]),
+    (954, "loread", Type::Bytea, &[Type::Int4, Type::Int4]),
+    (955, "lowrite", Type::Int4, &[Type::Int4, Type::Bytea]),
+    (956, "lo_lseek", Type::Int4, &[Type::Int4, Type::Int4, Type::Int4]),
+    (957, "lo_creat", Type::Oid, &[Type::Int4]),
+    (958, "lo_tell", Type::Int4, &[Type::Int4]),
+    (964, "lo_unlink", Type::Int4, &[Type::Oid]),
+];
 
 pub(super) fn letter_of(volatility: Volatility) -> &'static str {
     match volatility {

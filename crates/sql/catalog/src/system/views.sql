@@ -1,26 +1,45 @@
 -- System views that are queries over the other catalogs. `columns.txt` declares their columns, and
--- one that a query leaves out is null. Nothing counts scans or blocks, so those counters are null.
+-- one that a query leaves out is null. Nothing counts blocks, or for one transaction, so those counters are null.
 
 -- pg_stat_all_tables
-SELECT c.oid AS relid, n.nspname AS schemaname, c.relname,
-  greatest(c.reltuples, 0) AS n_live_tup, 0 AS n_dead_tup
-FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'm', 'p')
+WITH usage AS MATERIALIZED (SELECT * FROM tidepool_relation_usage)
+SELECT t.*, coalesce(u.scans, 0) AS seq_scan, coalesce(u.rows_read, 0) AS seq_tup_read, i.idx_scan, i.idx_tup_fetch,
+  coalesce(u.inserted, 0) AS n_tup_ins, coalesce(u.updated, 0) AS n_tup_upd, coalesce(u.deleted, 0) AS n_tup_del
+FROM (
+  SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, greatest(c.reltuples, 0) AS n_live_tup, 0 AS n_dead_tup
+  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'm', 'p')
+) t LEFT JOIN usage u ON u.relid = t.relid LEFT JOIN (
+  SELECT x.indrelid, coalesce(sum(u.scans), 0) AS idx_scan, coalesce(sum(u.rows_read), 0) AS idx_tup_fetch
+  FROM pg_index x LEFT JOIN usage u ON u.relid = x.indexrelid GROUP BY 1
+) i ON i.indrelid = t.relid
 
--- pg_stat_user_tables pg_stat_xact_user_tables
+-- pg_stat_user_tables
 SELECT * FROM pg_stat_all_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema')
 
--- pg_stat_sys_tables pg_stat_xact_sys_tables pg_statio_sys_tables
+-- pg_stat_sys_tables
 SELECT * FROM pg_stat_all_tables WHERE schemaname IN ('pg_catalog', 'information_schema')
 
 -- pg_stat_xact_all_tables pg_statio_all_tables
-SELECT * FROM pg_stat_all_tables
+SELECT c.oid AS relid, n.nspname AS schemaname, c.relname
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind IN ('r', 'm', 'p')
+
+-- pg_stat_xact_user_tables
+SELECT * FROM pg_stat_xact_all_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema')
+
+-- pg_stat_xact_sys_tables pg_statio_sys_tables
+SELECT * FROM pg_stat_xact_all_tables WHERE schemaname IN ('pg_catalog', 'information_schema')
 
 -- pg_statio_user_tables
-SELECT s.* FROM pg_stat_user_tables s JOIN pg_class c ON c.oid = s.relid WHERE c.relkind <> 'p'
+SELECT s.* FROM pg_stat_xact_user_tables s JOIN pg_class c ON c.oid = s.relid WHERE c.relkind <> 'p'
 
--- pg_stat_all_indexes pg_stat_user_indexes pg_statio_all_indexes pg_statio_user_indexes
+-- pg_statio_all_indexes pg_statio_user_indexes
 SELECT t.relid, x.indexrelid, t.schemaname, t.relname, i.relname AS indexrelname
 FROM pg_statio_user_tables t JOIN pg_index x ON x.indrelid = t.relid JOIN pg_class i ON i.oid = x.indexrelid
+
+-- pg_stat_all_indexes pg_stat_user_indexes
+SELECT i.relid, i.indexrelid, i.schemaname, i.relname, i.indexrelname, coalesce(u.scans, 0) AS idx_scan,
+  coalesce(u.rows_read, 0) AS idx_tup_read, coalesce(u.rows_read, 0) AS idx_tup_fetch
+FROM pg_statio_all_indexes i LEFT JOIN tidepool_relation_usage u ON u.relid = i.indexrelid
 
 -- pg_statio_all_sequences pg_statio_user_sequences
 SELECT c.oid AS relid, n.nspname AS schemaname, c.relname

@@ -156,7 +156,9 @@ impl Binder<'_> {
         }
         let expr = match expr {
             Expr::Constant(Value::Null) => expr,
-            Expr::Slot(_) if cast.is_identity() && from.is_integer() && to.is_integer() && from != *to => {
+            Expr::Slot(_)
+                if cast.is_identity() && from.is_integer() && to.is_integer() && from != *to =>
+            {
                 let is_in_condition = matches!(&self.levels[..], [it] if matches!(it.clause, super::Clause::Plain("WHERE")));
                 if is_in_condition && !self.partitioned.is_empty() {
                     self.column_casts.push((expr.clone(), context == CastContext::Explicit));

@@ -33,8 +33,13 @@ impl Binder<'_> {
             }
             Action::Insert { .. } => {}
             Action::Update(_) | Action::Delete | Action::Merge(_) => {
-                let unfit =
-                    UnfitPartitions::new(of, refusals, (&self.subqueries, &self.ctes), write, &self.column_casts);
+                let unfit = UnfitPartitions::new(
+                    of,
+                    refusals,
+                    (&self.subqueries, &self.ctes),
+                    write,
+                    &self.column_casts,
+                );
                 self.unfit_partitions.push(unfit);
             }
         }

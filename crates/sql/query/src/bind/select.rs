@@ -443,6 +443,7 @@ pub fn lock_over(input: &Node, targets: Vec<LockTarget>, batched: bool) -> Resul
         recheck: Vec::new(),
         redo: Vec::new(),
         batched,
+        may_take_runs: false,
         input_has_effects: false,
         is_for_writing: false,
         is_alone: false,

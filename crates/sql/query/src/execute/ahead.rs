@@ -8,6 +8,7 @@
 
 use tidepool_types::Result;
 
+use super::advisory::LocksAhead;
 use super::join::MAX_SAVED_BYTES;
 use super::keys_ahead::KeysAhead;
 use super::operator::{Cursor, Operator};
@@ -42,6 +43,13 @@ pub struct ReadAhead<'p> {
 impl<'p> ReadAhead<'p> {
     /// The first input of `node`, which reads ahead for it if that helps.
     pub fn below(node: &'p Node) -> Cursor<'p> {
+        match node.locks_ahead && node.read_ahead.is_empty() && node.keys_ahead.is_empty() {
+            true => Cursor::hidden(node, |node, run| Box::new(LocksAhead::new(node, run))),
+            false => ReadAhead::for_scans(node),
+        }
+    }
+
+    pub fn for_scans(node: &'p Node) -> Cursor<'p> {
         match node.read_ahead.is_empty() {
             true => KeysAhead::below(node),
             false => Cursor::hidden(node, |node, run| Box::new(ReadAhead::new(node, run))),

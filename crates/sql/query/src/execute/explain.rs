@@ -27,6 +27,7 @@ pub struct ExplainOptions {
     /// The work done for hidden rows would tell how many of them meet a condition, so none is shown.
     pub hides_rows: bool,
     costs: bool,
+    shows_constants: bool,
     summary: bool,
     timing: bool,
     format: Format,
@@ -95,6 +96,7 @@ impl ExplainOptions {
             analyze: false,
             hides_rows: false,
             costs: true,
+            shows_constants: true,
             summary: true,
             timing: true,
             format: Format::Text,
@@ -221,6 +223,19 @@ pub async fn explain(
     plan.write(0, &mut lines);
     lines.extend(summary.iter().map(|(label, figure, unit)| format!("{label}: {figure}{unit}")));
     Ok(lines.into_iter().map(Value::from).collect())
+}
+
+/// For a log, which must have no one's values.
+pub fn outline(program: &Program) -> String {
+    const MOST_LINES: usize = 200;
+    let defaults = ExplainOptions::read(&[]).expect("there is no option to be wrong");
+    let (options, context) =
+        (&ExplainOptions { shows_constants: false, ..defaults }, &Context::default());
+    let mut printer = Printer { program, options, context, profile: None, shown: BTreeSet::new() };
+    let mut lines = Vec::new();
+    with_room(|| printer.step(&program.root).write(0, &mut lines));
+    lines.truncate(MOST_LINES);
+    lines.join("\n")
 }
 
 /// One operator, in words.
@@ -467,6 +482,7 @@ impl Printer<'_> {
             Kind::Recursive { .. } => ("Recursive Union", None),
             Kind::With { .. } => ("With", None),
             Kind::Barrier | Kind::Presorted(_) => ("Barrier", None),
+            Kind::Fallback { .. } => ("First to Finish", None),
             Kind::Solo => ("First Worker Only", None),
             Kind::Gather(gather) => {
                 let is_merge = matches!(&gather.fragment.root.kind, Kind::Exchange(it) if !it.order.is_empty());
@@ -556,6 +572,7 @@ impl Printer<'_> {
         let (operation, arguments) = match expr {
             Expr::Constant(Value::Null) => return "NULL".to_owned(),
             Expr::Constant(Value::Bool(truth)) => return truth.to_string(),
+            Expr::Constant(_) if !self.options.shows_constants => return "?".to_owned(),
             Expr::Constant(value @ (Value::Int(_) | Value::Numeric(_))) => {
                 return value.to_text(self.context);
             }

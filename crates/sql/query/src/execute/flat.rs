@@ -112,6 +112,8 @@ impl Runner<'_> {
             None => self.view.get_alone(&at).await?,
             Some(habit) => await_apart!(search(&lookup.table, &at, habit, &self.view))?,
         };
+        tidepool_catalog::usage::Path::by_key(&lookup.table, lookup.row.index)
+            .count(1, row.is_some().into());
         let values = &mut self.scratch.found;
         if !row.map_or(Ok(false), |row| lookup.matches(&row, values, parameters, context))? {
             return Ok(Verdict::Done(0));

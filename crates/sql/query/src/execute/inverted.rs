@@ -67,6 +67,9 @@ pub(super) async fn narrow<'p>(
         if let Some(keys) = complete.reduce(|all, next| &all & &next) {
             return Ok(Some(keys.into_iter().collect()));
         }
+        if run.cuts_off(scan, lists.iter().map(|it| it.keys.len()).min().unwrap_or(0)) {
+            return Ok(Some(Vec::new()));
+        }
         lists.retain(|list| list.keys.len() < MAX_ENTRIES);
         wanted = (wanted * 4).min(MAX_ENTRIES / 8);
     }

@@ -183,6 +183,7 @@ impl<'p> Lookup<'p> {
             Some(index) => Box::pin(self.fetch_through(index, run)).await?,
             None => self.right.read(run).await?,
         }
+        self.scan.path().count(self.keys.len(), self.right.found().count());
         let bytes = self.saved.size_bytes() + self.right.size_bytes();
         let fitting = MAX_LOOKUP_BYTES * self.saved.len() / bytes.max(1);
         self.batch_rows =

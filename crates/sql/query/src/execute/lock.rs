@@ -16,15 +16,18 @@ use super::operator::{Cursor, Operator};
 use super::rows::{Rows, recycle, weigh};
 use super::run::Run;
 use super::scan::decode;
+use super::unique_keys::{add_update, changes_keys};
 use super::wait::{Errand, Halt, Step};
 use crate::Host;
 use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Kind, Lock, LockTarget, Node, TableSlots};
 use crate::redo::Redo;
+use crate::write::Turns;
 
 const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 /// A statement that has filled a batch may have many rows to go, and would spend most of its time waiting.
 const MAX_LATER_BATCH_ROWS: usize = 1024;
+const ROWS_BEFORE_RUNS: usize = 4;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
@@ -48,11 +51,14 @@ pub struct LockRows<'p> {
     /// Whether every row is sure to be asked for, so that many may be locked at once.
     is_batched: bool,
     batch_rows: usize,
+    /// How many more rows a LIMIT will ask for.
+    rows_wanted: usize,
     /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
     ruled_out: Vec<Vec<[bool; 2]>>,
     /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
     free: Vec<bool>,
     misses: usize,
+    found: usize,
     may_peek: bool,
 }
 
@@ -94,9 +100,11 @@ impl<'p> LockRows<'p> {
             overwritten: targets.chain(carried.iter().chain(derived).copied()).collect(),
             newest: Vec::new(),
             batch_rows: 1,
+            rows_wanted: usize::MAX,
             ruled_out: Vec::new(),
             free: Vec::new(),
             misses: 0,
+            found: 0,
             may_peek: false,
         }
     }
@@ -143,7 +151,9 @@ impl<'p> LockRows<'p> {
             }
             // Whatever it has locked ahead of reading must be in the first batch, or it would be given back.
             let may_stop = self.lock.listed.is_none() || run.view().has_snapshot();
-            if self.saved.len() >= self.batch_rows || self.saved.is_crowded() && may_stop {
+            if self.saved.len() >= self.batch_rows.min(self.rows_wanted)
+                || self.saved.is_crowded() && may_stop
+            {
                 break;
             }
         }
@@ -164,6 +174,9 @@ impl<'p> LockRows<'p> {
             return Ok(());
         } else if std::mem::replace(&mut self.stage, Stage::Locking) == Stage::Gathered {
             Box::pin(self.lock_batch(run, host)).await?;
+            if self.saved.len() >= ROWS_BEFORE_RUNS && self.is_batched && self.lock.is_for_writing {
+                Box::pin(self.lock_changing_keys(run, host)).await?;
+            }
         }
         while self.position < self.saved.len() {
             if self.peeks() && self.free.is_empty() {
@@ -177,6 +190,14 @@ impl<'p> LockRows<'p> {
             self.free.clear();
             if self.lock_current(run, host).await? {
                 (self.misses, self.stage) = (0, Stage::Found);
+                self.rows_wanted = self.rows_wanted.saturating_sub(1);
+                // The first few may be hot, and only a lock that is taken by itself can join a chain.
+                self.found += 1;
+                if self.found == ROWS_BEFORE_RUNS && self.lock.may_take_runs && !run.is_read_in_part
+                {
+                    (self.is_batched, self.batch_rows) =
+                        (true, self.batch_rows.max(MAX_BATCH_ROWS));
+                }
                 break;
             }
             self.misses += 1;
@@ -213,6 +234,26 @@ impl<'p> LockRows<'p> {
             }
         }
         Ok(())
+    }
+
+    /// For the UPDATE above, if that changes unique keys.
+    async fn lock_changing_keys(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+        let mut write = None;
+        run.program.for_each(&mut |node| match &node.kind {
+            Kind::Modify(modify) if std::ptr::eq(&node.inputs[0], self.node) => {
+                write = Some(&**modify)
+            }
+            _ => {}
+        });
+        let Some(modify) = write.filter(|it| changes_keys(it, run)) else { return Ok(()) };
+        let mut turns = Turns::default();
+        for (position, at) in self.keys[0].iter().enumerate() {
+            run.write(self.carried, self.saved.row(position));
+            if !add_update(&mut turns, modify, at, run, host).await? {
+                break;
+            }
+        }
+        turns.lock(host.transaction()).await.map(drop)
     }
 
     /// A worker that tries one row in each round trip may never catch up with the head of a busy
@@ -285,6 +326,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
 
     fn open(&mut self, run: &mut Run<'p>) {
         run.parts_tied_to_snapshot += 1;
+        (self.found, self.rows_wanted) = (0, usize::MAX);
         self.is_batched = self.lock.batched && !run.is_read_in_part;
         (self.batch_rows, self.misses) = (if self.is_batched { MAX_BATCH_ROWS } else { 1 }, 0);
         self.may_peek = matches!(&self.lock.targets[..], [only] if only.wait == WaitPolicy::Skip)
@@ -346,6 +388,9 @@ impl<'p> Operator<'p> for LockRows<'p> {
     }
 
     fn expect_rows(&mut self, count: usize) {
+        if self.lock.may_take_runs {
+            self.rows_wanted = count;
+        }
         self.input.expect_rows(count);
     }
 }

@@ -5,6 +5,7 @@
 //! A snapshot is needed only if that other transaction inserts or deletes the row.
 
 use tidepool_base::{Key, Row, Shortcut};
+use tidepool_catalog::usage::Path;
 use tidepool_catalog::{Index, Table};
 use tidepool_txn::{Isolation, LockMode, Locked, RowKey, Transaction, View, WaitPolicy};
 use tidepool_types::{Context, KeyOrder, Result, Value};
@@ -162,6 +163,7 @@ pub(super) async fn lock_if_matching(
         }
         None => Finding::NeedsSnapshot,
     };
+    Path::by_key(&target.of.table, row.index).count(1, matches!(finding, Finding::Row(_)).into());
     Ok(match finding {
         // An index's entry was not locked, so by now the key may be that of another row.
         Finding::Nothing if row.index.is_some() || !row.is_alone => Finding::NeedsSnapshot,

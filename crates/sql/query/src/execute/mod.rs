@@ -3,6 +3,7 @@
 //! Between two rows an [`Execution`] holds no borrow of the connection, so a portal or a cursor
 //! can keep it for as long as it likes.
 
+mod advisory;
 mod aggregate;
 mod ahead;
 mod budget;
@@ -16,6 +17,7 @@ mod distinct;
 mod document;
 mod evaluation;
 mod explain;
+mod fallback;
 mod flat;
 mod frame;
 mod groups;
@@ -56,6 +58,7 @@ mod spool;
 mod statistics;
 mod subquery;
 mod tape;
+mod unique_keys;
 mod updatable;
 mod wait;
 mod window;
@@ -72,7 +75,7 @@ pub(crate) use self::budget::out_of_memory;
 pub use self::budget::{Budget, Extent, WorkSpace};
 pub(crate) use self::deferred::evaluate_alone;
 pub use self::delegating::write_pieces;
-pub(crate) use self::explain::ExplainOptions;
+pub(crate) use self::explain::{ExplainOptions, outline};
 pub(crate) use self::flat::Verdict;
 pub(crate) use self::guess::guess_habit;
 pub use self::inserter::Inserter;
@@ -94,6 +97,7 @@ pub struct Execution {
     row_count: u64,
     in_use: Option<InUse>,
     is_read_in_part: bool,
+    is_cursor: bool,
     first_fetch_rows: usize,
 }
 
@@ -128,6 +132,7 @@ impl Execution {
             row_count: 0,
             in_use: None,
             is_read_in_part: false,
+            is_cursor: false,
             first_fetch_rows: 0,
         }
     }
@@ -135,6 +140,11 @@ impl Execution {
     /// For a cursor and its like, which must lock no row before it is asked for.
     pub fn read_in_part(self) -> Execution {
         Execution { is_read_in_part: true, ..self }
+    }
+
+    /// For a declared cursor, before its first row. Its client may well want only some of them.
+    pub fn plan_for_first_rows(&mut self) {
+        self.is_cursor = true;
     }
 
     /// Promises that so many rows will be asked for before anything else runs.
@@ -244,7 +254,7 @@ impl Execution {
             self.in_use = Some(host.catalog_session().start_using(&plan.shared_table_locks));
         }
         if let Some(refinement) = &plan.refinement {
-            plan = refinement.plan(&plan, &self.parameters, host).await?;
+            plan = refinement.plan(&plan, &self.parameters, self.is_cursor, host).await?;
         }
         if let Some(options) = &plan.explain {
             let explaining = explain::explain(&plan.program, options, &self.parameters, view, host);
@@ -309,7 +319,7 @@ pub(crate) async fn run_at_once(
 ) -> Result<u64> {
     let _in_use = host.catalog_session().start_using(&plan.shared_table_locks);
     let refined = match &plan.refinement {
-        Some(refinement) => Some(refinement.plan(plan, parameters, host).await?),
+        Some(refinement) => Some(refinement.plan(plan, parameters, false, host).await?),
         None => None,
     };
     let plan = refined.as_ref().unwrap_or(plan);

@@ -13,6 +13,7 @@ use super::lock::{LockRows, current_key, has_left, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::rows::{blank, recycle};
 use super::run::Run;
+use super::unique_keys::Upserts;
 use super::wait::{Errand, Halt, Step};
 use crate::expr::{Expr, Slot};
 use crate::node::TableSlots;
@@ -60,6 +61,8 @@ pub struct Writing<'p> {
     /// An upsert has lately found its row, or has not run yet. So it may be an increment.
     expects_row: bool,
     counters: Counters,
+    /// While it has a batch of rows whose conflicts it may look for together.
+    upserts: Option<Box<Upserts>>,
     scale: Scale,
     /// How many more rows it writes before it next thinks of workers.
     rows_until_review: usize,
@@ -138,6 +141,7 @@ impl<'p> Writing<'p> {
             expects_conflict: false,
             expects_row: false,
             counters: Counters::default(),
+            upserts: None,
             scale: if may_be_large(node) { Scale::Unknown } else { Scale::Small },
             rows_until_review: 0,
             delegating: None,
@@ -198,6 +202,16 @@ impl<'p> Writing<'p> {
                         false => Box::pin(self.draw_until_wait(values, run, host)).await?,
                     };
                     self.lock_ahead(run, host).await?;
+                }
+                if let (Some(upserts), Some(conflict)) = (&mut self.upserts, conflict)
+                    && upserts.is_due(self.ready_until - self.pending.start)
+                {
+                    let rows = self
+                        .ahead
+                        .chunks(self.row.len())
+                        .take(self.ready_until)
+                        .skip(self.pending.start);
+                    Box::pin(upserts.look_ahead((self.modify, conflict), rows, run, host)).await?;
                 }
                 let made = &mut self.ahead[self.pending.start * self.row.len()..][..self.row.len()];
                 self.row.swap_with_slice(made);
@@ -319,6 +333,7 @@ impl<'p> Writing<'p> {
 
     async fn lock_ahead(&mut self, run: &Run<'p>, host: &mut dyn Host) -> Result<()> {
         run.prepare_to_wait().await?;
+        self.upserts = None;
         let ready = self.pending.start..self.ready_until;
         let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
         // A wrong guess would read again, later, and might then insert something else.
@@ -343,7 +358,10 @@ impl<'p> Writing<'p> {
             // Among many keys one may well be taken. Checking the guess would then hold that row while it waits for a later key.
             (self.expects_no_conflict, self.expects_conflict, self.expects_row) =
                 (false, false, false);
-            Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
+            self.upserts = Upserts::suits(self.modify, run, host).then(Box::default);
+            if self.upserts.is_none() || conflict.arbiters == [None] && conflict.update.is_some() {
+                Box::pin(self.writer.lock_arbiters_ahead(host, rows, conflict)).await?;
+            }
         }
         Ok(())
     }
@@ -355,6 +373,7 @@ impl<'p> Writing<'p> {
         run: &mut Run<'p>,
         host: &mut dyn Host,
     ) -> Result<bool> {
+        let foreseen = self.upserts.as_mut().and_then(|it| it.next_conflict());
         let guard =
             &mut Guard { of: &self.modify.of, test: self.modify.policies.inserted.as_ref(), run };
         if !self.writer.prepare_insert(host, &mut self.row, guard).await? {
@@ -363,6 +382,12 @@ impl<'p> Writing<'p> {
         run.note_partition(&self.modify.of, self.writer.layout().table.id);
         if let Some(Conflict { update: Some(update), .. }) = conflict {
             run.slots[update.excluded.key().0] = Value::Null;
+        }
+        if let Some((conflict, key)) = conflict.zip(foreseen)
+            && let Some(written) = Box::pin(self.resolve(conflict, (key, None), run, host)).await?
+        {
+            conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
+            return Ok(written);
         }
         if let Some(conflict) = conflict.filter(|_| self.expects_row)
             && Box::pin(self.add_to_counter(conflict, run, host)).await?
@@ -795,7 +820,7 @@ impl<'p> Operator<'p> for Writing<'p> {
         blank(&mut self.row);
         recycle(&mut self.ahead);
         (self.pending, self.ready_until, self.single_turns) = (0..0, 0, 0);
-        self.failure = None;
+        (self.failure, self.upserts) = (None, None);
         if self.scale == Scale::Large {
             self.scale = Scale::Unknown;
         }

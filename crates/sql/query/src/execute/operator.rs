@@ -245,6 +245,9 @@ fn operator_for<'p>(node: &'p Node, run: &Run<'p>) -> AnyOperator<'p> {
             Box::new(simple::Limit::new(node, count, offset, ties))
         }
         Kind::FirstGroups { count, keys } => Box::new(simple::FirstGroups::new(node, count, keys)),
+        Kind::Fallback { count, allowances } => {
+            Box::new(super::fallback::Fallback::new(node, count, allowances, run))
+        }
         Kind::Append => Box::new(simple::Append::new(node)),
         Kind::SetOperation { intersect, all, columns } => {
             Box::new(set_operation::SetOperation::new(node, *intersect, *all, columns, run))

@@ -72,6 +72,7 @@ impl<'p> QueueScan<'p> {
         };
         self.ranges.get_or_insert_default().extend(rest);
         self.misses += usize::from(batch.is_empty());
+        self.scan.path().count(1, batch.len());
         if self.scan.access.index.is_some() && batch.len() > 1 {
             let rows = batch.iter().map(|(key, entry)| self.row_key(key, entry));
             host.transaction().lock_free(&rows.collect::<Result<Vec<_>>>()?, self.mode).await?;

@@ -65,6 +65,7 @@ pub struct Run<'p> {
     pub repetitions: BTreeMap<*const Node, Repetitions>,
     pub join_filters: Vec<JoinFilter>,
     pub bounds: Vec<Bound>,
+    pub cutoffs: Vec<super::fallback::Cutoff<'p>>,
     /// See [`Operator::allow_summaries`].
     pub summary: Option<crate::pushdown::Summary>,
     /// For the next pass of a [`super::delegating::Fed`].
@@ -141,6 +142,7 @@ impl<'p> Run<'p> {
             repetitions: BTreeMap::new(),
             join_filters: Vec::new(),
             bounds: Vec::new(),
+            cutoffs: Vec::new(),
             summary: None,
             piece: None,
             profile: None,
@@ -178,6 +180,7 @@ impl<'p> Run<'p> {
         self.evaluations.lists.get_mut().clear();
         (self.first_fetch_rows, self.has_tried_blind_lock) = (0, false);
         self.bounds.clear();
+        self.cutoffs.clear();
         if !(self.written.is_empty() && self.repetitions.is_empty()) {
             (self.written, self.repetitions) = Default::default();
         }

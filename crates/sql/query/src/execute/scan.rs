@@ -125,6 +125,7 @@ impl<'p> TableScan<'p> {
             });
         });
         aimed.source = Source::of(scan, run, host).await.ok();
+        scan.path().count(1, 0);
         if let Some(Source::Ranges { started, rest, .. }) = &mut aimed.source {
             let scanner = |range| run.view().scan(tree_of(scan), range, scan.access.reverse);
             *started = Vec::from_iter(rest.pop().map(scanner)).into();
@@ -177,6 +178,7 @@ impl<'p> TableScan<'p> {
         Fetched::read_together(scans.iter_mut().map(|each| &mut each.fetched).collect(), run)
             .await?;
         scans.iter_mut().for_each(Self::note_keys_read);
+        scans.iter().for_each(|each| each.scan.path().count(0, each.count_in_hand()));
         let mut pointing = Vec::from_iter(scans.iter_mut().filter(|each| each.has_unfetched()));
         pointing.iter_mut().try_for_each(|each| each.aim_at_rows(wanted))?;
         Fetched::read_together(pointing.iter_mut().map(|each| &mut each.fetched).collect(), run)
@@ -217,6 +219,16 @@ impl<'p> TableScan<'p> {
         Ok(())
     }
 
+    /// The rows or entries that the last read of the scanned tree has brought.
+    fn count_in_hand(&self) -> usize {
+        match self.source {
+            Some(Source::Keys(_)) if self.contents == Contents::Rows => {
+                self.fetched.found().count()
+            }
+            _ => self.batch.len(),
+        }
+    }
+
     fn note_rows_read(&mut self) {
         self.fetched.rows.iter().for_each(|_| _ = self.batch.next_from(&mut self.offset));
     }
@@ -231,7 +243,8 @@ impl<'p> TableScan<'p> {
     /// Reads more of the table's rows, perhaps none.
     pub async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let (scan, wanted) = (self.scan, self.wanted_rows.max(1));
-        if self.source.is_none() {
+        let is_first = self.source.is_none();
+        if is_first {
             if scan.access.has_subquery() {
                 self.list = Box::pin(LongList::of(scan, run, host)).await?;
             }
@@ -277,6 +290,7 @@ impl<'p> TableScan<'p> {
         } else if !had_unfetched {
             (self.batch, self.offset) = (self.read_ranges(wanted, run, host).await?, 0);
         }
+        scan.path().count(is_first.into(), if had_unfetched { 0 } else { self.count_in_hand() });
         if self.has_unfetched() {
             self.aim_at_rows(if self.is_limited || had_unfetched { wanted } else { usize::MAX })?;
             self.fetched.read(run).await?;
@@ -438,7 +452,8 @@ impl<'p> Operator<'p> for TableScan<'p> {
                     false => self.passes(run, host)?,
                 }
             } else {
-                return if self.is_all_read() { Ok(false) } else { Err(Halt::Errand) };
+                let is_over = self.is_all_read() || run.cuts_off(self.scan, 0);
+                return if is_over { Ok(false) } else { Err(Halt::Errand) };
             };
             self.offset = offset;
             if passes {

@@ -116,6 +116,8 @@ pub struct Node {
     /// The subqueries that it runs for each such row, and that start with a [`Kind::Repeated`] scan of
     /// a large table.
     pub keys_ahead: Vec<usize>,
+    /// Whether it takes an advisory lock for each row, and may ask for many at once.
+    pub locks_ahead: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -207,7 +209,13 @@ pub enum Kind {
     Presorted(Vec<SortKey>),
     Lock(Box<Lock>),
     Modify(Box<Modify>),
-    /// These two are never sent to a worker, and so come last.
+    /// The first `count` rows of the first input that makes them within its allowance of page operations. The last has no limit.
+    /// This and the next two are never sent to a worker, and so come last.
+    #[serde(skip)]
+    Fallback {
+        count: Expr,
+        allowances: Vec<u64>,
+    },
     #[serde(skip)]
     Computed {
         source: Computed,

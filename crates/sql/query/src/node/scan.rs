@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidepool_catalog::usage::Path;
 use tidepool_catalog::{Index, ObjectId, RowUse, Table};
 use tidepool_txn::LockMode;
 use tidepool_types::Text;
@@ -197,6 +198,18 @@ impl Access {
 impl Scan {
     pub fn index(&self) -> Option<&Index> {
         self.access.index.map(|position| &self.of.table.indexes[position])
+    }
+
+    /// What its reads are counted for.
+    pub fn path(&self) -> Path {
+        let (table, access) = (&self.of.table, &self.access);
+        match access.index.is_some() || access.is_keyed() || self.keeps_order {
+            true => Path::by_key(
+                table,
+                access.index.or(access.searches.first().and_then(|it| it.index)),
+            ),
+            false => Path::whole(table),
+        }
     }
 
     /// Whether an index has a part such as `(a > b)`, which only that spelling matches.

@@ -206,6 +206,7 @@ macro_rules! each_expr {
                         [count, offset].into_iter().chain(ties).for_each(visit);
                     }
                     Kind::FirstGroups { count, keys } => [count].into_iter().chain(keys).for_each(visit),
+                    Kind::Fallback { count, .. } => visit(count),
                     Kind::Lock(lock) => {
                         lock.recheck.$iter().for_each(&mut *visit);
                         Redo::$name(&$($mutable)? lock.redo, visit);

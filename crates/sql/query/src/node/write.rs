@@ -20,6 +20,8 @@ pub struct Lock {
     pub redo: Vec<Redo>,
     /// Whether all rows will be asked for, so that many may be locked at once.
     pub batched: bool,
+    /// The same, but for a LIMIT just above, which says how many it wants.
+    pub may_take_runs: bool,
     /// If so, no row is read from the input before the last one has been dealt with.
     pub input_has_effects: bool,
     /// Whether a statement with a list of keys has no other part that reads.

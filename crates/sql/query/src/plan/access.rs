@@ -11,7 +11,7 @@ use crate::node::{Access, Estimate, KeyTerm, Kind, Node, Scan};
 /// A wait for other nodes, however many pages answer at once.
 pub const ROUND_TRIP_COST: f64 = 40.0;
 /// An operation on one page.
-const PAGE_COST: f64 = 6.0;
+pub const PAGE_COST: f64 = 6.0;
 /// A small table may have grown since it was sampled, and a scan of it should not look free.
 const MIN_COSTED_ROWS: f64 = 1000.0;
 /// Between two bounds of a key that are not known yet, there are seldom many rows.
@@ -59,7 +59,8 @@ impl Planner<'_> {
         let demand = &demand;
         let may_append =
             |it: &Expr| is_either(it, &scan) && it.arguments().len() <= MAX_APPENDED_CHOICES;
-        if scan.indexes.is_empty() || !conditions.iter().any(may_append) {
+        let avoids_indexes = self.estimator.preferences().avoids_index_scans;
+        if scan.indexes.is_empty() || avoids_indexes || !conditions.iter().any(may_append) {
             return self.plan_path(scan, conditions, demand);
         }
         let whole = self.plan_path(scan.clone(), conditions.clone(), demand);
@@ -71,7 +72,12 @@ impl Planner<'_> {
         let ors = ors.filter(|&at| all_choices_read(&conditions[at], &keyed)).take(MAX_TRIED_ORS);
         let appended =
             ors.filter_map(|at| self.plan_choices(&scan, &conditions, at, whole.estimate.rows));
-        let cost = |node: &Node| demand.cost_of(node.estimate);
+        let objections = |node| self.estimator.preferences().objections_to_source(node);
+        let penalty = if objections(&whole) > 0 { f64::INFINITY } else { 1.0 };
+        let cost = |node: &Node| {
+            demand.cost_of(node.estimate)
+                * if matches!(node.kind, Kind::Append) { 1.0 } else { penalty }
+        };
         Vec::from_iter(appended)
             .into_iter()
             .fold(whole, |best, other| if cost(&other) < cost(&best) { other } else { best })
@@ -131,7 +137,7 @@ impl Planner<'_> {
             }
         }
         let searches = super::inverted::searches(&scan, &conditions, oracle);
-        if !searches.is_empty() {
+        if !searches.is_empty() && !self.passes_over_searches.get() {
             let rows = SEARCHED_SHARE * self.estimator.rows_of(&scan.of).max(MIN_COSTED_ROWS);
             let estimate =
                 Estimate { rows, cost: 3.0 * ROUND_TRIP_COST + rows * PAGE_COST, ordered: false };
@@ -170,7 +176,16 @@ impl Planner<'_> {
             let is_whole = !it.access.is_keyed() && it.share >= 1.0;
             demand.cost_of(Estimate { rows, ..it.estimate }) * if is_whole { fear } else { 1.0 }
         };
-        let best = candidates.into_iter().min_by(|left, right| cost(left).total_cmp(&cost(right)));
+        let preferences = self.estimator.preferences();
+        let objections = |it: &Candidate| {
+            let gives_order = it.estimate.ordered && !demand.order.is_empty();
+            let is_whole = !it.access.is_keyed() && it.share >= 1.0 && !gives_order;
+            preferences.objections_to_access(&it.access, is_whole)
+                + preferences.objections_to_order(demand, it.estimate.ordered)
+        };
+        let best = candidates.into_iter().min_by(|left, right| {
+            objections(left).cmp(&objections(right)).then(cost(left).total_cmp(&cost(right)))
+        });
         let Candidate { access, estimate, settled, .. } = best.expect("the table's own tree");
         let kept = conditions.into_iter().enumerate().filter(|it| !settled.contains(&it.0));
         (scan.access, scan.filter) = (access, kept.map(|it| it.1).collect());

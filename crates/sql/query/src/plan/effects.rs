@@ -21,6 +21,7 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
         others.chain(program.ctes.iter().map(|it| &it.node)).any(reads_settings);
     if in_program == 0 && !calls_functions && !super::queue::may_abandon_locking(program) {
         program.for_each_mut(&mut batch_locks_that_are_all_read);
+        allow_runs_of_one_table(program);
     }
     program.for_each_mut(&mut |node| match &mut node.kind {
         Kind::Lock(lock) => {
@@ -28,6 +29,7 @@ pub(super) fn keep_order_of_effects(program: &mut Program) {
             let may_go_stale =
                 may_change_settings && (others_read_settings || reads_settings(&node.inputs[0]));
             lock.batched &= !lock.input_has_effects && !may_go_stale;
+            lock.may_take_runs &= !may_go_stale;
         }
         Kind::Modify(modify) => {
             modify.may_read_ahead =
@@ -46,6 +48,28 @@ fn batch_locks_that_are_all_read(node: &mut Node) {
         && let Kind::Lock(lock) = &mut super::queue::beneath_projections(&mut node.inputs[0]).kind
     {
         lock.batched |= lock.targets.iter().all(|it| it.wait == tidepool_txn::WaitPolicy::Wait);
+    }
+}
+
+/// As in `UPDATE ... WHERE id IN (SELECT ... LIMIT 1000 FOR UPDATE)`. With a second table, that would change the order of the locks.
+fn allow_runs_of_one_table(program: &mut Program) {
+    let (mut tables, mut has_triggers) = (std::collections::BTreeSet::new(), false);
+    program.for_each(&mut |node| match &node.kind {
+        Kind::Lock(lock) => tables.extend(lock.targets.iter().map(|it| it.of.table.id)),
+        Kind::Modify(modify) => {
+            tables.insert(modify.of.table.id);
+            has_triggers |= modify.layouts().any(|it| it.table.triggers.iter().any(|it| it.before));
+        }
+        _ => {}
+    });
+    if tables.len() == 1 && !has_triggers && tidepool_base::Shortcut::LocksInTurn.is_on() {
+        program.for_each_mut(&mut |node| {
+            if let Kind::Lock(lock) = &mut node.kind {
+                let waits =
+                    matches!(&lock.targets[..], [it] if it.wait == tidepool_txn::WaitPolicy::Wait);
+                lock.may_take_runs = waits && !lock.batched;
+            }
+        });
     }
 }
 

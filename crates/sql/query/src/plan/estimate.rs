@@ -36,6 +36,8 @@ pub struct Evidence<'a> {
     /// The plan is for this run alone, and worth trying any condition on the samples.
     pub is_tailored: bool,
     pub parallelism: crate::workers::Parallelism,
+    pub preferences: super::Preferences,
+    pub is_for_cursor: bool,
 }
 
 pub struct Estimator<'a> {
@@ -125,6 +127,10 @@ impl<'a> Estimator<'a> {
 
     pub fn parallelism(&self) -> crate::workers::Parallelism {
         self.evidence.parallelism
+    }
+
+    pub fn preferences(&self) -> &super::Preferences {
+        &self.evidence.preferences
     }
 
     pub fn has_sample(&self, of: &TableSlots) -> bool {

@@ -18,6 +18,15 @@ const MAX_TRIED_PREFIXES: usize = 3;
 /// A guess at the rows that tie in the first keys of an order.
 const LIKELY_TIES: f64 = 10.0;
 
+/// A tree as it was bound, with the conditions on its rows.
+pub(super) type Input = (Node, Vec<Expr>);
+
+pub(super) struct Sorted {
+    pub node: Node,
+    /// If it reads in order, and stops when it has enough rows: what it costs if it never has.
+    pub walk_cost: Option<f64>,
+}
+
 impl Planner<'_> {
     pub(super) fn plan_sort(
         &self,
@@ -29,25 +38,40 @@ impl Planner<'_> {
     ) -> Node {
         let ordered = keys.starts_with(&demand.order);
         let (rows, most) = if ordered { (demand.rows, demand.most.clone()) } else { (None, None) };
-        let wanted = Demand { order: keys.clone(), rows, most };
-        let spare = (wanted.most.is_some() && keys.len() > 1 && self.may_replan(&input))
+        let wanted = Demand { order: keys, rows, most };
+        let spare = (wanted.most.is_some() && self.may_replan(&input))
             .then(|| (input.clone(), conditions.clone()));
-        let mut sorted = self.plan(input, conditions, &wanted);
-        if !sorted.estimate.ordered {
-            let partly =
-                spare.and_then(|(input, conditions)| self.first_ties(&input, &conditions, &wanted));
-            let cost = |node: &Node| wanted.cost_of(node.estimate);
-            if let Some(partly) = partly.filter(|it| cost(it) < cost(&sorted)) {
-                sorted = partly;
-            }
-            let cost = cost(&sorted);
-            sorted = passing(Kind::Sort { keys, keep }, sorted);
-            sorted.estimate.cost = cost;
-        } else {
-            sorted = self.rely_on_order(sorted, wanted);
+        let mut sorted = self.in_order(keep, (input, conditions), spare.as_ref(), &wanted);
+        if let Some(spare) = spare {
+            sorted.node = self.with_fallback(sorted.node, sorted.walk_cost, spare, &wanted);
         }
-        sorted.estimate.ordered = ordered;
-        sorted
+        sorted.node.estimate.ordered = ordered;
+        sorted.node
+    }
+
+    /// `spare` is a copy of the input, if that may be planned again.
+    pub(super) fn in_order(
+        &self,
+        keep: Vec<Expr>,
+        (input, conditions): Input,
+        spare: Option<&Input>,
+        wanted: &Demand,
+    ) -> Sorted {
+        let mut node = self.plan(input, conditions, wanted);
+        if node.estimate.ordered {
+            let walk_cost = Some(node.estimate.cost);
+            return Sorted { node: self.rely_on_order(node, wanted.clone()), walk_cost };
+        }
+        let partly =
+            spare.and_then(|(input, conditions)| self.first_ties(input, conditions, wanted));
+        let (cost, mut walk_cost) = (|node: &Node| wanted.cost_of(node.estimate), None);
+        if let Some(partly) = partly.filter(|it| cost(it) < cost(&node)) {
+            (walk_cost, node) = (Some(partly.inputs[0].estimate.cost), partly);
+        }
+        let cost = cost(&node);
+        node = passing(Kind::Sort { keys: wanted.order.clone(), keep }, node);
+        node.estimate.cost = cost;
+        Sorted { node, walk_cost }
     }
 
     /// If an index has the first keys of the order: the first rows by those, and all that tie with the last.
@@ -271,6 +295,9 @@ pub(super) fn limited(kind: Kind, input: Node, demand: &Demand) -> Node {
 
 /// Whether all of a plan's input is read before its first row comes out.
 pub(super) fn reads_all_first(node: &Node) -> bool {
+    if let Kind::Fallback { .. } = node.kind {
+        return reads_all_first(&node.inputs[0]);
+    }
     matches!(node.kind, Kind::Sort { .. } | Kind::Aggregate(_) | Kind::Window(_))
         || node.inputs.iter().any(reads_all_first)
 }

@@ -257,6 +257,9 @@ impl IncrementPlan {
             None => transaction.increment(at, increment, is_deferred).await?,
         };
         mark!(statement_increments, is_made);
+        if is_made {
+            tidepool_catalog::usage::count_write(table, crate::Event::Update);
+        }
         Ok(is_made)
     }
 }

@@ -5,6 +5,7 @@
 //! effects, keeps its place, and is a leaf of the joins around it.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 use std::rc::Rc;
 
 use tidepool_types::Comparison;
@@ -250,7 +251,19 @@ impl Planner<'_> {
         let orders: Vec<_> = orders.collect();
         let rows = orders.iter().map(|order| order.0.rows).fold(f64::MAX, f64::min);
         let cost = |estimate| demand.cost_of(Estimate { rows, ..estimate });
-        let best = orders.into_iter().min_by(|left, right| cost(left.0).total_cmp(&cost(right.0)));
+        let preferences = self.estimator.preferences();
+        let objections = |(estimate, first, steps): &(Estimate, Node, Vec<(usize, Step)>)| {
+            let to_steps = steps.iter().map(|(at, step)| {
+                let right = step.right.as_deref().unwrap_or(&leaves[*at].planned);
+                preferences.objections_to_join(&step.join, right)
+            });
+            to_steps.sum::<usize>()
+                + preferences.objections_to_source(first)
+                + preferences.objections_to_order(demand, estimate.ordered)
+        };
+        let best = orders.into_iter().min_by(|left, right| {
+            objections(left).cmp(&objections(right)).then(cost(left.0).total_cmp(&cost(right.0)))
+        });
         let (_, mut first, mut steps) = best.expect("the first leaf of FROM reads no other");
         for condition in put_off {
             let ready = steps.iter().rposition(|it| condition.reads_any(&leaves[it.0].filled));
@@ -470,8 +483,18 @@ impl Planner<'_> {
             let uses_key = is_lookup || planned.estimate.cost * KEYED_SAVING < own.cost;
             let is_sized = right.filled.iter().any(|slot| self.estimator.knows(&Expr::Slot(*slot)));
             matches = matches.min(planned.estimate.rows);
-            if uses_key && (!is_sized || left.is_limited || cost <= HASH_MARGIN * best.0) {
-                best = (cost.min(best.0), Join { kind, method, conditions }, Some(planned));
+            let (join, preferences) =
+                (Join { kind, method, conditions }, self.estimator.preferences());
+            let is_better = match (preferences.objections_to_join(&join, &planned))
+                .cmp(&preferences.objections_to_join(&best.1, &right.planned))
+            {
+                Ordering::Equal => {
+                    uses_key && (!is_sized || left.is_limited || cost <= HASH_MARGIN * best.0)
+                }
+                objections => objections.is_lt(),
+            };
+            if is_better {
+                best = (cost.min(best.0), join, Some(planned));
             }
         }
         let rows = match kind {

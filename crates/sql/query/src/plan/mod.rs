@@ -5,6 +5,7 @@
 //! is never much worse, and the second can be unboundedly so.
 
 mod access;
+mod advisory;
 mod ahead;
 mod assumptions;
 mod branches;
@@ -14,6 +15,7 @@ mod effects;
 mod effort;
 mod equalities;
 mod estimate;
+mod fallback;
 mod first_rows;
 pub mod flat;
 mod guarded;
@@ -30,6 +32,7 @@ mod moment;
 mod negation;
 mod parallel;
 mod partitions;
+mod preferences;
 mod prune;
 mod queue;
 mod refine;
@@ -50,13 +53,16 @@ use std::collections::BTreeSet;
 
 use tidepool_types::Result;
 
+pub(crate) use self::advisory::advisory_lock_of;
 pub use self::assumptions::Assumptions;
 use self::estimate::Estimator;
 pub use self::estimate::Evidence;
+pub(crate) use self::fallback::MOST_FALLBACK_ROWS;
 pub use self::guarded::Guarded;
 pub use self::implication::{becomes_null, implies};
 pub use self::increment::IncrementPlan;
 pub use self::negation::is_spelled_out;
+pub use self::preferences::Preferences;
 pub use self::refine::{Refinement, needs_constants};
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
@@ -128,12 +134,15 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
         cte_rows: Vec::new(),
         effort: effort::Effort::default(),
         guarded_ctes: guards::guarded_ctes(ctes),
+        passes_over_searches: Default::default(),
     };
     if !evidence.statistics.is_empty() {
         ctes.iter().for_each(|cte| planner.estimate_cte(cte));
     }
     let mut reached = Reached::default();
-    improve_tree(root, outputs, None, &planner, &mut reached)?;
+    let first_rows =
+        evidence.is_for_cursor.then(|| planner.rows_for_cursor(root, outputs)).flatten();
+    improve_tree(root, outputs, first_rows, &planner, &mut reached)?;
     while let Some(tree) = reached.waiting.pop() {
         let (node, outputs) = match tree {
             Tree::Subquery(id) => {
@@ -158,6 +167,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
     moment::choose(program, has_subqueries, has_ctes);
     guarded::mark(program, |id| reached.seen.contains(&Tree::Subquery(id)));
     ahead::mark_read_ahead(program);
+    advisory::mark_locks_ahead(program);
     parallel::add_gathers(program, estimator);
     unbinding::keep_small_tables(program, estimator);
     Ok(estimator.oracle.assumptions())

@@ -46,11 +46,19 @@ pub struct Refinement {
 struct Plans {
     known: Vec<(ObjectId, Arc<Statistics>)>,
     parallelism: crate::workers::Parallelism,
-    plans: Vec<(Arc<Plan>, Assumptions, Staged)>,
+    plans: Vec<(Arc<Plan>, Assumptions, Circumstances)>,
 }
 
 /// See [`Evidence::staged`].
 type Staged = Vec<(ObjectId, usize)>;
+
+/// What else a plan was made for.
+#[derive(Clone, Debug, PartialEq)]
+struct Circumstances {
+    staged: Staged,
+    preferences: super::Preferences,
+    is_for_cursor: bool,
+}
 
 impl Refinement {
     /// `None` if statistics could not improve on `planned`.
@@ -113,11 +121,13 @@ impl Refinement {
         &self,
         first: &Plan,
         parameters: &[Value],
+        is_for_cursor: bool,
         host: &dyn Host,
     ) -> Result<Arc<Plan>> {
         let cache = host.catalog_session().cache();
         let mut known = cache.statistics_of_all(&self.tables).await;
         let staged = if self.is_join { self.staged(&known, host) } else { Vec::new() };
+        let now = Circumstances { staged, preferences: host.preferences(), is_for_cursor };
         let latest = &mut *self.latest.lock();
         let parallelism = host.parallelism();
         let is_same = latest.parallelism == parallelism
@@ -138,14 +148,16 @@ impl Refinement {
                 &self.bound,
                 Evidence {
                     statistics: known,
-                    staged: &staged,
+                    staged: &now.staged,
+                    preferences: now.preferences,
+                    is_for_cursor,
                     values: Some(values),
                     is_tailored,
                     parallelism,
                 },
             )
         };
-        let plan = match plans.iter().find(|it| it.2 == staged && it.1.hold_for(values)) {
+        let plan = match plans.iter().find(|it| it.2 == now && it.1.hold_for(values)) {
             Some(kept) => kept.0.clone(),
             None => {
                 let (plan, assumptions) = replan(false)?;
@@ -154,12 +166,14 @@ impl Refinement {
                 {
                     plans.remove(0);
                 }
-                plans.push((plan.clone(), assumptions, staged.clone()));
+                plans.push((plan.clone(), assumptions, now.clone()));
                 plan
             }
         };
         let is_costly = self.is_join && plan.program.cost() >= TAILORED_FROM_COST;
-        if is_costly && !parameters.is_empty() { Ok(replan(true)?.0) } else { Ok(plan) }
+        let plan = if is_costly && !parameters.is_empty() { replan(true)?.0 } else { plan };
+        host.note_plan(&plan);
+        Ok(plan)
     }
 }
 

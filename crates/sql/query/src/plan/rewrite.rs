@@ -35,6 +35,8 @@ pub struct Planner<'a> {
     /// See [`super::guards::guarded_ctes`].
     pub guarded_ctes: Vec<bool>,
     pub effort: super::effort::Effort,
+    /// While it looks for a plan to fall back on: see `fallback.rs`.
+    pub passes_over_searches: std::cell::Cell<bool>,
 }
 
 impl Planner<'_> {
@@ -68,13 +70,33 @@ impl Planner<'_> {
         } else if nodes > MAX_ESTIMATED_NODES {
             UNKNOWN_ROWS
         } else {
-            let mut node = cte.node.clone();
-            prune::prune(&mut node, &cte.outputs.iter().copied().collect());
-            _ = simplify::simplify_tree(&mut node);
-            self.estimator.oracle.decide_tree(&mut node);
-            self.plan(node, Vec::new(), &Demand::default()).estimate.rows
+            self.try_out(&cte.node, &cte.outputs, None).estimate.rows
         };
         self.cte_rows.push(rows);
+    }
+
+    /// A plan for a copy of the tree.
+    fn try_out(&self, tree: &Node, outputs: &[Slot], rows: Option<f64>) -> Node {
+        let mut node = tree.clone();
+        prune::prune(&mut node, &outputs.iter().copied().collect());
+        _ = simplify::simplify_tree(&mut node);
+        self.estimator.oracle.decide_tree(&mut node);
+        self.plan(node, Vec::new(), &Demand { rows, ..Demand::default() })
+    }
+
+    /// How many rows to plan a cursor for, if that spares its first row the wait for a sort.
+    pub(super) fn rows_for_cursor(&self, root: &Node, outputs: &[Slot]) -> Option<f64> {
+        let (mut nodes, mut sorts) = (0, false);
+        root.for_each(&mut |it| {
+            nodes += 1;
+            sorts |= matches!(it.kind, Kind::Sort { .. });
+        });
+        if !sorts || nodes > MAX_ESTIMATED_NODES {
+            return None;
+        }
+        let whole = Some(self.try_out(root, outputs, None)).filter(reads_all_first)?;
+        let rows = (whole.estimate.rows * self.estimator.preferences().cursor_share).max(1.0);
+        (!reads_all_first(&self.try_out(root, outputs, Some(rows)))).then_some(rows)
     }
 
     fn rows_of_call(&self, call: &SetCall) -> f64 {
@@ -420,7 +442,7 @@ fn takes_first_of_each(node: &Node) -> bool {
 }
 
 /// Tells a sort just under a LIMIT how few rows it need keep.
-fn bound_sort(node: &mut Node, bound: Vec<Expr>) {
+pub(super) fn bound_sort(node: &mut Node, bound: Vec<Expr>) {
     match &mut node.kind {
         Kind::Project(_) => bound_sort(&mut node.inputs[0], bound),
         Kind::Sort { keep, .. } => *keep = bound,

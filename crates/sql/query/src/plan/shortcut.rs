@@ -181,6 +181,7 @@ impl Shortcut {
                 habit.iter().for_each(|habit| transaction.note_habit(table.tree, habit));
                 let is_made =
                     IncrementPlan::make(host, table, &at, increment, *is_deferred).await?;
+                tidepool_catalog::usage::Path::by_key(table, row.index).count(1, is_made.into());
                 outputs.extend(values.into_iter().filter(|_| is_made));
                 Ok(is_made)
             }

@@ -42,7 +42,8 @@ impl UnfitPartitions {
         let (mut conditions, mut computed) = (Vec::new(), Vec::new());
         let mut free = Slots::from_iter(of.all());
         let (mut required, mut joined) = (Slots::new(), Vec::new());
-        let mut trees = Vec::from_iter(ctes.iter().map(|it| &it.node).chain([write]).map(|it| (it, true)));
+        let mut trees =
+            Vec::from_iter(ctes.iter().map(|it| &it.node).chain([write]).map(|it| (it, true)));
         while let Some((tree, joins_values)) = trees.pop()
             && is_small(&conditions)
         {
@@ -90,7 +91,9 @@ impl UnfitPartitions {
                 _ => {}
             });
             if is_small(&conditions) {
-                for condition in conditions.split_off(known).into_iter().flat_map(Expr::into_conjuncts) {
+                for condition in
+                    conditions.split_off(known).into_iter().flat_map(Expr::into_conjuncts)
+                {
                     let join = as_join(&condition, subqueries);
                     trees.extend(join.as_ref().map(|it| (it.0, false)));
                     conditions.push(join.map_or(condition, |it| it.1));
@@ -109,7 +112,9 @@ impl UnfitPartitions {
         {
             let (slot, value) = computed.remove(at);
             if computed.iter().all(|it| it.0 != slot) {
-                replace_in(&mut conditions, |it| (it.as_slot() == Some(slot)).then(|| value.clone()));
+                replace_in(&mut conditions, |it| {
+                    (it.as_slot() == Some(slot)).then(|| value.clone())
+                });
                 continue;
             }
             // Each arm of a UNION fills it in its own way. With a second column, two arms' values would get mixed.
@@ -176,11 +181,14 @@ fn surely_left(of: &TableSlots, case: &[Expr], stated: &[Expr]) -> Option<Vec<Ob
     let reads = |it: &Expr, columns: &[u16]| {
         it.reads(|slot| columns.iter().any(|&at| of.column(at) == slot))
     };
-    let own = || case.iter().filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)));
+    let own =
+        || case.iter().filter(|it| !it.has_subquery() && !it.reads(|slot| !of.contains(slot)));
     // PostgreSQL finds contradictions across types, and between a call and a NULL argument.
     let is_contested = |it: &Expr| {
         let mut is_widened = |it: &Expr| {
-            it.comparisons().any(|it| matches!(it.0, Expr::Apply(Operation::Cast(cast), _) if is_date(&cast.from)))
+            it.comparisons().any(
+                |it| matches!(it.0, Expr::Apply(Operation::Cast(cast), _) if is_date(&cast.from)),
+            )
         };
         (matches!(it, Expr::Apply(Operation::IsNull, _)) || it.any(&mut is_widened))
             && own().any(|other| other != it && other.reads_any(&it.slots()))
@@ -246,7 +254,9 @@ fn is_bound(test: &KeyTest) -> bool {
 
 /// Whether our pruning by these tests is as sharp as PostgreSQL's, which also uses the part after one with a bound.
 fn is_pruned_alike(router: &Router, tests: &[&KeyTest]) -> bool {
-    let has = |part: &Expr, is_such: fn(&KeyTest) -> bool| tests.iter().any(|it| it.part == *part && is_such(it));
+    let has = |part: &Expr, is_such: fn(&KeyTest) -> bool| {
+        tests.iter().any(|it| it.part == *part && is_such(it))
+    };
     router.key.len() == 1
         || tests.iter().all(|it| it.relation != Relation::IsNull)
             && router.key.windows(2).all(|it| !(has(&it[0], is_bound) && has(&it[1], |_| true)))
@@ -306,7 +316,9 @@ fn hide_written_casts(conditions: &mut [Expr], casts: &[(Expr, bool)]) {
         let are_integers = cast.from.is_integer() && cast.to.is_integer();
         are_written.peek()?;
         match are_written.all(|it| it) {
-            true if are_integers || is_date(&cast.from) => Some(Operation::Greatest.of([expr.clone()])),
+            true if are_integers || is_date(&cast.from) => {
+                Some(Operation::Greatest.of([expr.clone()]))
+            }
             false if are_integers => Some(column[0].clone()),
             _ => None,
         }

@@ -51,6 +51,8 @@ struct Fragment {
     styles: tidepool_types::Styles,
     transaction_time: i64,
     statement_time: i64,
+    /// The reader counts what it gets, and the owner the rest.
+    path: tidepool_catalog::usage::Path,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,6 +162,7 @@ pub fn encode(
         styles: context.styles,
         transaction_time: context.transaction_time,
         statement_time: context.statement_time,
+        path: scan.path(),
     };
     let program = postcard::to_stdvec(&fragment).ok()?;
     (program.len() <= MAX_PROGRAM_BYTES || planted!(pushdown_has_no_budget))

@@ -109,6 +109,7 @@ impl SqlPushdown {
         let mut output = RowBatch::default();
         program.run((rows, &mut self.buffers), filters, &context, &mut output).ok()?;
         *declined_in_a_row = 0;
+        fragment.path.count(0, rows.len().saturating_sub(output.len()));
         Some(output)
     }
 }

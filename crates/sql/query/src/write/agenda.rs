@@ -294,6 +294,10 @@ impl Agenda {
             match step {
                 Step::Action(action) => {
                     Box::pin(self.check_due(host, checks_due)).await?;
+                    if let Some(most) = cascades.broods.actions_due(&action) {
+                        let actions = self.actions_from(&action, most);
+                        Box::pin(cascades.broods.look_ahead(host, actions)).await?;
+                    }
                     Box::pin(cascades.act(host, self, action)).await?;
                 }
                 Step::RowTrigger(layout, call) => {
@@ -320,6 +324,16 @@ impl Agenda {
         }
         drop(foreseer);
         self.check_all(host).await
+    }
+
+    /// The first, and those that follow it in the queue.
+    fn actions_from(&self, first: &Action, most: usize) -> Vec<Action> {
+        let state = self.0.borrow();
+        let later = state.steps.iter().take(8 * most).filter_map(|(step, _)| match step {
+            Step::Action(action) => Some(action),
+            _ => None,
+        });
+        [first].into_iter().chain(later).take(most).cloned().collect()
     }
 
     /// Those of up to so many of the next such calls.

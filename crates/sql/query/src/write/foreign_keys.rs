@@ -4,27 +4,71 @@
 
 use std::sync::Arc;
 
+use tidepool_base::Key;
 use tidepool_catalog::{
     Cause, ForeignKey, Link, ObjectId, Obligation, Privileges, ReferentialAction, Table,
 };
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Cast, CastContext, Result, SqlError, Value};
 
+use super::broods::Broods;
 use super::writer::Version;
 use super::{Agenda, TableLayout, TableWriter};
 use crate::Acting;
 use crate::{Event, Host, RelationUse};
 
 /// A parent was deleted or changed its key, and its children must follow.
+#[derive(Clone)]
 pub(super) struct Action {
-    orphaned: Obligation,
+    pub orphaned: Obligation,
     action: ReferentialAction,
     new_key: Option<Vec<Value>>,
 }
 
+impl Action {
+    pub fn deletes(&self) -> bool {
+        self.action == ReferentialAction::Cascade && self.new_key.is_none()
+    }
+
+    pub fn sets_defaults(&self) -> bool {
+        self.action == ReferentialAction::SetDefault
+    }
+
+    pub fn mode(&self) -> LockMode {
+        if self.deletes() { LockMode::Delete } else { LockMode::NoKeyUpdate }
+    }
+
+    /// A child as it is to become, but for any defaults.
+    pub fn followed(&self, link: &Link, old: &[Value], host: &dyn Host) -> Result<Vec<Value>> {
+        let (key, mut new) = (link.key(), old.to_vec());
+        for (part, (&column, &parent_column)) in
+            key.columns.iter().zip(&key.parent_columns).enumerate()
+        {
+            new[usize::from(column)] = match &self.new_key {
+                Some(values)
+                    if self.action == ReferentialAction::Cascade && !values[part].is_null() =>
+                {
+                    let (from, to) = (
+                        &link.parent.column(parent_column).data_type,
+                        &link.child.column(column).data_type,
+                    );
+                    let cast = Cast::find(from, to, CastContext::Assignment);
+                    cast.ok_or_else(|| SqlError::internal("a foreign key joins unlike types"))?
+                        .apply(values[part].clone(), host.context())?
+                }
+                _ => Value::Null,
+            };
+        }
+        Ok(new)
+    }
+}
+
 /// The writers of a statement's actions: one for each key and each of deleting and updating.
 #[derive(Default)]
-pub(super) struct Cascades(Vec<((ObjectId, bool), TableWriter)>);
+pub(super) struct Cascades {
+    writers: Vec<((ObjectId, bool), TableWriter)>,
+    pub broods: Broods,
+}
 
 impl TableWriter {
     /// Notes one write, given the row before and after it.
@@ -152,12 +196,13 @@ impl Cascades {
         agenda: &Agenda,
         action: Action,
     ) -> Result<()> {
+        let brood = self.broods.take_next();
         let Some(declaration) = enter_declaring_table(host, &action.orphaned).await? else {
             return Ok(());
         };
         // The child's checks, defaults and BEFORE triggers are its owner's, and so are their rights.
         host.act_as(declaration.0.access.owner, Acting::Freely);
-        let outcome = self.write_children(host, agenda, action, declaration).await;
+        let outcome = self.write_children(host, agenda, (action, brood), declaration).await;
         host.resume_own_role();
         outcome
     }
@@ -166,21 +211,20 @@ impl Cascades {
         &mut self,
         host: &mut dyn Host,
         agenda: &Agenda,
-        Action { orphaned, action, new_key }: Action,
+        (action, brood): (Action, Option<Vec<Key>>),
         (declaring, declared): (Arc<Table>, ObjectId),
     ) -> Result<()> {
-        let transaction = host.transaction().clone();
+        let (transaction, orphaned) = (host.transaction().clone(), &action.orphaned);
         let Some(link) =
             Link::enter(host.catalog_session(), &transaction, orphaned.child, orphaned.key).await?
         else {
             return Ok(());
         };
-        let (key, deletes) =
-            (link.key(), action == ReferentialAction::Cascade && new_key.is_none());
+        let (key, deletes) = (link.key(), action.deletes());
         // The writer's layout must stay true, whatever its triggers do.
         let tables = [&declaring, &link.child].map(|table| table.id.table_lock());
         let _in_use = host.catalog_session().start_using(&tables.into());
-        let known = self.0.iter().position(|(purpose, writer)| {
+        let known = self.writers.iter().position(|(purpose, writer)| {
             *purpose == (declared, deletes) && writer.named.has_current(&link.child)
         });
         if known.is_none() {
@@ -188,48 +232,32 @@ impl Cascades {
             let columns = Some(key.columns.to_vec());
             let reached = RelationUse { relation: declaring.id, privilege, columns };
             host.audit(crate::Reach::Cascade, &[reached]).await?;
-            self.0.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
+            self.writers.push(((declared, deletes), writer_for(host, &declaring, key, agenda)?));
         }
-        let position = known.unwrap_or(self.0.len() - 1);
-        let writer = &mut self.0[position].1;
+        let position = known.unwrap_or(self.writers.len() - 1);
+        let writer = &mut self.writers[position].1;
         // It is a statement of its own, so its STABLE functions see what has become of the parent.
         let view = transaction.view();
         let _current = view.make_current();
         if writer.named.calls_stable() {
             view.snapshot().await?;
         }
-        let mut children = link.children(&transaction, &orphaned.reference);
+        let layout = writer.named.leaves.get(&link.child.id).unwrap_or(&writer.named);
+        self.broods.note_layout(orphaned.key, layout);
+        let mut children = match brood.zip(self.broods.survey()) {
+            Some((keys, survey)) => link.children_among(survey, keys, &orphaned.reference),
+            None => link.children(&transaction, &orphaned.reference),
+        };
         writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
         let mut has_stayed = false;
-        while let Some((at, old)) = children
-            .lock_next(if deletes { LockMode::Delete } else { LockMode::NoKeyUpdate })
-            .await?
-        {
+        while let Some((at, old)) = children.lock_next(action.mode()).await? {
             writer.aim_at(host, link.child.id).await?;
             if deletes {
                 writer.delete(host, &at, &old).await?;
                 continue;
             }
-            let mut new = old.clone();
-            for (part, (&column, &parent_column)) in
-                key.columns.iter().zip(&key.parent_columns).enumerate()
-            {
-                new[usize::from(column)] = match &new_key {
-                    Some(values)
-                        if action == ReferentialAction::Cascade && !values[part].is_null() =>
-                    {
-                        let (from, to) = (
-                            &link.parent.column(parent_column).data_type,
-                            &link.child.column(column).data_type,
-                        );
-                        let cast = Cast::find(from, to, CastContext::Assignment);
-                        cast.ok_or_else(|| SqlError::internal("a foreign key joins unlike types"))?
-                            .apply(values[part].clone(), host.context())?
-                    }
-                    _ => Value::Null,
-                };
-            }
-            if action == ReferentialAction::SetDefault {
+            let mut new = action.followed(&link, &old, host)?;
+            if action.sets_defaults() {
                 writer.named.fill_defaults(host, &mut new).await?;
             }
             has_stayed |= is_same(&old, Some(&new), &key.columns);
@@ -238,12 +266,14 @@ impl Cascades {
         // The default may be the very key that has gone, and so may the new key once it is rounded
         // to the child's type. A trigger may have kept a child too.
         if has_stayed || !link.child.triggers.is_empty() {
-            if action == ReferentialAction::SetDefault {
+            if action.sets_defaults() {
                 // PostgreSQL does so within the action, before any trigger that might mend it.
                 let session = host.catalog_session();
-                session.check_references(&transaction, &[orphaned], host.context()).await?;
+                session
+                    .check_references(&transaction, std::slice::from_ref(orphaned), host.context())
+                    .await?;
             } else {
-                agenda.add_check(orphaned);
+                agenda.add_check(orphaned.clone());
             }
         }
         writer.end();

@@ -1,6 +1,7 @@
 //! Writing one row of a table: its constraints, its index entries and its triggers.
 
 mod agenda;
+mod broods;
 mod checks;
 mod collisions;
 mod confinement;
@@ -16,8 +17,10 @@ mod reverse;
 mod routing;
 mod splice;
 mod triggers;
+mod turns;
 mod writer;
 
+pub(crate) use self::turns::Turns;
 pub(crate) use agenda::Agenda;
 pub(crate) use confinement::evaluate_for;
 pub use duties::Duty;

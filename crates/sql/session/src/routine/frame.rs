@@ -525,10 +525,42 @@ impl<'call> Frame<'call> {
             Array::set(&mut changed, subscript.as_int()? as i32, value.clone())?;
             check.evaluate_now(&[Value::Array(Arc::new(changed))], &self.session.context)?;
         }
-        // Measuring takes as long as copying, so it is done after a copy or after much growth.
         self.grown_bytes +=
             if Arc::get_mut(array).is_some() { value.size_bytes() } else { GROWTH_BYTES };
         Array::set(Arc::make_mut(array), subscript.as_int()? as i32, value)?;
+        self.check_growth()
+    }
+
+    /// Runs `ids := ids || id` and its kin without a copy of the array. Says whether it was such an assignment.
+    pub fn append_in_place(&mut self, slot: Slot, expr: &Expr) -> Result<bool> {
+        // A second variable that shares the array would make it copy anyway.
+        let is_own = matches!(&self.values[slot], Value::Array(it) if Arc::strong_count(it) == 1);
+        if !is_own || expr.syntax.1.is_none() || self.routine.variables[slot].check.is_some() {
+            return Ok(false);
+        }
+        self.session.transaction().observe_now(Source::Definitions);
+        let Some(expression) = self.cached(expr) else { return Ok(false) };
+        let Some(more) = expression.appended_to(slot, &self.values, &self.session.context)? else {
+            return Ok(false);
+        };
+        let Value::Array(array) = &mut self.values[slot] else { unreachable!("it was one") };
+        let bytes: usize = more.iter().map(Value::size_bytes).sum();
+        // Where a limit may be met, a handler must find the variable as it was.
+        if array.upper() + more.len() as i64 >= i32::MAX.into()
+            || self.grown_bytes + bytes >= GROWTH_BYTES
+        {
+            self.grown_bytes = 0;
+            let whole = Array::starting_at(array.lower, [&array.elements[..], &more].concat());
+            self.values[slot] = Value::from(whole).within_limits()?;
+            return Ok(true);
+        }
+        self.grown_bytes += bytes;
+        Arc::make_mut(array).elements.extend(more);
+        Ok(true)
+    }
+
+    /// Measuring takes as long as copying, so it is done after a copy or after much growth.
+    fn check_growth(&mut self) -> Result<()> {
         if self.grown_bytes >= GROWTH_BYTES {
             self.grown_bytes = 0;
             self.values.iter().try_for_each(|value| value.clone().within_limits().map(drop))?;

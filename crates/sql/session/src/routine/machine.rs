@@ -202,6 +202,7 @@ impl<'call> Machine<'call> {
             }
             Operation::Assign { target: Target { slot, field: None, subscript: None }, value } => {
                 let value = match value {
+                    Some(value) if self.frame.append_in_place(*slot, value)? => return Ok(None),
                     Some(value) => self.frame.evaluate_for(value, *slot).await?,
                     None => Value::Null,
                 };
@@ -349,7 +350,7 @@ impl<'call> Machine<'call> {
                 let (prepared, arguments) = self.prepare(query).await?;
                 let session = &mut *self.frame.session;
                 let arguments = arguments.as_deref().unwrap_or(&self.frame.values);
-                let opened = session.open_cursor(&prepared, arguments, *scroll).await?;
+                let opened = session.open_cursor(&prepared, arguments, *scroll).await?.declared();
                 if self.frame.values[*cursor].is_null() {
                     let variable = &self.frame.routine.variables[*cursor];
                     if variable.is_constant {

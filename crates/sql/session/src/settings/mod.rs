@@ -76,6 +76,7 @@ pub(crate) struct Settings {
     pub confines_code: bool,
     pub memory_limit_bytes: usize,
     pub parallelism: Parallelism,
+    pub preferences: tidepool_query::Preferences,
     pub slow_statement_micros: Option<u64>,
     pub transaction_timeout: Option<Duration>,
     pub audit: Option<Rc<crate::audit::Policy>>,
@@ -127,6 +128,7 @@ impl Settings {
             confines_code: false,
             memory_limit_bytes: 0,
             parallelism: Parallelism::default(),
+            preferences: Default::default(),
             slow_statement_micros: None,
             transaction_timeout: None,
             audit: None,
@@ -376,6 +378,21 @@ impl Settings {
             is_forced: ["debug_parallel_query", "force_parallel_mode"]
                 .iter()
                 .any(|key| self.get(key) != "off"),
+        };
+        self.preferences = tidepool_query::Preferences {
+            avoids_table_scans: !self.is_on("enable_seqscan"),
+            // PostgreSQL could still read any index by a bitmap.
+            avoids_index_scans: !self.is_on("enable_indexscan") && !self.is_on("enable_bitmapscan"),
+            avoids_searches: !self.is_on("enable_bitmapscan"),
+            avoids_sorts: !self.is_on("enable_sort"),
+            avoids_hash_joins: !self.is_on("enable_hashjoin"),
+            avoids_nested_loops: !self.is_on("enable_nestloop"),
+            cursor_share: self
+                .get("cursor_tuple_fraction")
+                .parse()
+                .ok()
+                .filter(|it: &f64| it.is_finite())
+                .unwrap_or(1.0),
         };
         self.is_replica = self.get("session_replication_role") == "replica";
         self.confines_code = self.is_on(CONFINE_CODE);

@@ -278,7 +278,10 @@ fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if
         ("DELETE FROM root WHERE id IN (VALUES (1), (2))", "ERROR 55000"),
         ("DELETE FROM root WHERE id IN (VALUES (1), (3))", "DELETE 0"),
         ("DELETE FROM root WHERE id > ANY (SELECT j FROM other)", "ERROR 55000"),
-        ("DELETE FROM root WHERE NOT EXISTS (SELECT FROM other WHERE j = id AND j = 1)", "ERROR 55000"),
+        (
+            "DELETE FROM root WHERE NOT EXISTS (SELECT FROM other WHERE j = id AND j = 1)",
+            "ERROR 55000",
+        ),
         ("DELETE FROM root WHERE now() < '2000-01-01'", "ERROR 55000"),
         ("CREATE VIEW shown AS SELECT id AS number, n FROM root", "CREATE VIEW"),
         ("UPDATE shown SET n = 0 WHERE number = 1", "UPDATE 0"),

@@ -315,6 +315,10 @@ impl View {
 }
 
 impl Spill {
+    pub fn count_batches(&self) -> usize {
+        self.batches.made
+    }
+
     pub fn is_delegate(&self) -> bool {
         self.delegate.is_some()
     }

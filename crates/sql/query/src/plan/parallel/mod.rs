@@ -147,6 +147,7 @@ fn appetite_for(node: &Node, input: usize, own: Appetite) -> Option<Appetite> {
         }
         Kind::Recursive { .. } if input == 1 => return None,
         Kind::Partitions(_) | Kind::Repeated(_) => return None,
+        Kind::Fallback { allowances, .. } if input < allowances.len() => return None,
         Kind::Aggregate(aggregate) => {
             let keys = Vec::from_iter(aggregate.keys.iter().map(|key| &key.1));
             let is_plain = !keys.is_empty() && aggregate.sets.len() == 1;

@@ -87,6 +87,7 @@ impl<'a> Survey<'a> {
             Kind::Computed { .. } | Kind::Lock(_) | Kind::Modify(_) | Kind::Recursive { .. } => {
                 false
             }
+            Kind::Fallback { .. } => false,
             Kind::Scan(scan) => {
                 scan.row_use != tidepool_catalog::RowUse::Write
                     && !self.locked.contains(&scan.of.first)

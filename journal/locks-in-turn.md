@@ -1,0 +1,36 @@
+# Locks in turn, and plans with a way back
+
+## A round trip for each row
+
+**Problem.** Only a row's own lock was taken in batches. A unique key, a child or an advisory lock took round trips of its own. [Foreseen locks](foreseen-locks.md) had ended that, but with a new
+invariant in the transaction: it had to give back its guesses before any wait.
+
+**Chosen.** A statement lists the locks of its next rows only where it is sure of them. It tries them all without waiting, and gives back those from the first busy row on (`Transaction::lock_in_turn`).
+That is how inserts were batched already, and the transaction keeps no new state for it. The price is that BEFORE triggers, users' functions, generated columns and policies leave a statement row by row.
+
+The children of up to 512 parents are looked for at one snapshot. That stays true because the parents are locked, unless the transaction itself adds a child, which each action checks.
+
+Round trips and milliseconds for 5,000 rows, on three nodes that shared four cores of a busy machine. Each is the better of two runs. The new build had assertions, and the old one had none.
+
+| Statement | Before | With `locks_in_turn` | PostgreSQL 18 |
+|---|---|---|---|
+| UPDATE of a unique key of a parent | 11,788; 2,280 | 31; 125 | 31 |
+| The same by workers, whose trips are not counted; of the primary key | 1,050; 1,770 | 153; 228 | 58; 51 |
+| DELETE that cascades twice | 31,828; 3,632 | 177; 382 | 150 |
+| UPDATE that cascades | 30,716; 4,738 | 105; 366 | 209 |
+| An upsert by a second key; one that sets it; DO NOTHING | 825; 965; 849 | 105; 122; 80 | 49; 49; 33 |
+| FOR UPDATE with LIMIT 4000 | 2,280; 330 | 10; 19 | 5 |
+| 1,000 advisory locks | 1,000; 147 | 4; 12 | 2 |
+
+Each row is the gain of its own part. **Left:** MERGE that changes a key, BEFORE triggers that may set one, upserts into partitions, FOR KEY SHARE, NOWAIT, and SKIP LOCKED without a LIMIT.
+
+## The first few rows of an order
+
+**Problem.** `ORDER BY made DESC LIMIT 20` walked an index through 300,000 rows for a rare amount, and a GIN index fetched every match of a common value.
+
+| Option | Verdict |
+|---|---|
+| Better estimates | No sample tells where in the order the matches lie. |
+| The scan changes course by itself | It would have to go on after the rows that it has given, ties included, and would not help a join. |
+| Take turns, with allowances that grow | Never much worse than the better plan, but the second could then have no workers. |
+| **Hold the few rows back, and start again with the other plan once an allowance is spent** | Chosen. It counts page operations, so it does not depend on the machine's load. |
