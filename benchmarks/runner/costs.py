@@ -31,6 +31,8 @@ SUSPECTS = {
     'nodes wait_seconds_sum{cause="lock"}': "lock_s",
     'nodes wait_seconds_sum{cause="sequence"}': "sequence_s",
     'nodes wait_seconds_sum{cause="commit"}': "commit_s",
+    "nodes replayed_writes": "replayed",
+    "nodes page_reads": "reads",
     "nodes page_images": "images",
     "nodes page_deltas": "deltas",
     'stores store_syncs{lane="logs"}': "syncs",

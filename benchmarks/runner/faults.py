@@ -27,7 +27,8 @@ SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGST
 OF_LINKS = ["delay", "lose", "cut", "flap", "silence"]
 OF_PROCESSES = [*SIGNALS, *OF_LINKS, "stutter", "crashloop", "wipe", "swap", "restart"]
 OF_NEIGHBOURS = ["login", "storm", "operator", "flood", "light", "hog", "compete"]
-ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "churn", "backup", "follow", "add", "forget", "time"]
+ACTIONS = [*OF_PROCESSES, *OF_NEIGHBOURS, "heal", "roll", "rollout", "churn"]
+ACTIONS += ["backup", "follow", "add", "forget", "time"]
 COUNT, DUTY_CYCLE = r"[1-9]\d*", r"[1-9]\d*/[1-9]\d*"
 # What must follow these actions, as a pattern and as an example. The others take only a target.
 FORMS = {
@@ -199,6 +200,7 @@ class Faults:
         action, target, is_healed = event.action, event.target, self.is_healed
         whole: dict[str, tuple[str, Callable[[], object]]] = {
             "roll": ("all restarted", self.roll),
+            "rollout": ("rolled out", self.roll_out),
             "churn": ("", self.churn),
             "forget": ("", self.forget_pages),
             "login": (f"{target} logins", lambda: neighbours.log_in(self.trial, int(target), bool(event.argument))),
@@ -298,6 +300,15 @@ class Faults:
         for process in self.cluster.having_role("store") + self.cluster.having_role("node"):
             self.meter.sample()
             self.restart(process, signal.SIGTERM)
+
+    def roll_out(self) -> None:
+        """The same program under another build's number, which costs what a real rollout does."""
+        number = processes.run([self.cluster.program, "--version"]).split()[-1].rstrip(")").encode()
+        twin = self.trial.scratch / "twin"
+        twin.write_bytes(self.cluster.program.read_bytes().replace(number, number[::-1]))
+        twin.chmod(0o755)
+        self.meter.sample()
+        processes.run([twin, "rollout", "--dir", self.cluster.folder])
 
     def churn(self) -> None:
         for deaths, node in enumerate(itertools.cycle(self.cluster.having_role("node")[1:]), 1):

@@ -14,7 +14,7 @@ from pathlib import Path
 from . import processes
 from .callgrind import Callgrind
 from .cases import HERE, ROOT, BenchmarkError, Case
-from .servers import Server
+from .servers import Server, Tidepool
 
 CACHE = ROOT / "target/benchmarks"
 PATIENCE_SECONDS = 60
@@ -45,6 +45,7 @@ class Trial:
             "endpoints": ",".join(f"{host}:{port}" for host, port in self.server.endpoints),
             "cores": str(len(os.sched_getaffinity(0))),
             "here": str(HERE),
+            "dir": str(self.server.folder) if isinstance(self.server, Tidepool) else "",
             "cache": str(CACHE),
             "salt": str(self.salt),
         }
