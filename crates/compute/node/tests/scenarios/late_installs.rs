@@ -5,9 +5,11 @@ use std::time::Duration;
 use tidepool_base::TreeId;
 use tidepool_base::shortcuts::{Shortcut, Shortcuts, ThreadShortcuts};
 use tidepool_base::switches::{Marks, Planted};
+use tidepool_protocol::intent::Undone;
 use tidepool_protocol::{LockMode, Reply, Request, RowKey, WaitPolicy, Write};
 
 use crate::cluster::{Cluster, TREE, commit, key, lock, put, value_of};
+use crate::intents::{begin_large, finish, spill};
 
 fn switched_on() -> ThreadShortcuts {
     Shortcuts::current().with(Shortcut::LateInstalls, true).set_for_thread()
@@ -80,6 +82,31 @@ fn no_one_reads_a_table_before_it_has_its_late_writes() {
     assert_eq!(value_of_the_last(), Some(1));
     let _bug = Planted::new("epoch_forgets_unclaimed_writes");
     assert_eq!(value_of_the_last(), None);
+}
+
+/// The second write of row 0 is put off behind thousands of others, and its node then hears nothing for a while.
+#[test]
+fn intents_are_not_resolved_before_the_last_is_installed() {
+    let _on = switched_on();
+    let value_at_the_end = || {
+        let mut cluster = start(1);
+        cluster.rest();
+        let large = begin_large(&mut cluster, 1);
+        spill(&mut cluster, large, 1, (0..10_000).map(|it| put(it, 5)));
+        spill(&mut cluster, large, 2, [put(0, 6)]);
+        finish(&mut cluster, large, &Undone::default());
+        cluster.unreadable = Some(TREE);
+        cluster.replace(&[4], []);
+        cluster.unreadable = None;
+        cluster.step_until(|it| it.owner_of(tidepool_btree::FIRST_LEAF).is_some());
+        cluster.deaf = vec![1];
+        (0..4).for_each(|_| cluster.rest());
+        cluster.deaf.clear();
+        cluster.read_latest(2, 0)
+    };
+    assert_eq!(value_at_the_end(), Some(6));
+    let _bug = Planted::new("intent_resolved_before_late_one");
+    assert_eq!(value_at_the_end(), Some(5));
 }
 
 #[test]
