@@ -33,3 +33,5 @@ It now lists first, and sends a page along with such an answer.
 In two further runs the longest wait was 0.54 and 0.69 s. They were closed for 4.9 ms, and for 99: the node may be stopped between the two barriers, and both still wait for it.
 
 **`demoted-large-cache` has no result yet,** so the closure with 7 GiB in each cache is not measured. It loads ten times the history of [`killed-uncached`](lazy-replay.md), whose load took 230 s on a busy host.
+
+**Later.** The switch for the old listing was deleted. A cache that one step covers is still listed at once, and a fifth of the simulator's seeds run so.

@@ -135,8 +135,6 @@ shortcuts! {
     /// It also opens while some trees lack their newest writes, and only those trees wait. A death during a load then stops no other table
     /// for seconds. It is off until someone other than its author has tried to break it. See `journal/loads-on-slow-links.md`.
     LateInstalls = late_installs, OFF, Live;
-    /// Pages are listed for their new homes after an epoch has opened, and a demotion waits for the slow node.
-    OpenListing = open_listing, ON, Live;
     /// Of stores: one that was written off returns though a peer is dead, and a spare takes a dead voter's place at once. That spares an operator's
     /// `accept-loss`. It is off until someone other than its author has tried to break it. See `journal/the-stores-register.md`.
     Register = register, OFF, Live;

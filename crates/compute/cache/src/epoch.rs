@@ -111,13 +111,7 @@ impl PageCache {
         mark!(directory_meets_epoch, listed.is_some() && !unsettled.is_empty());
         let absent = self.pool.awaited.keys().chain(&self.loads.vanished);
         self.site.list(absent.copied().chain(unsettled));
-        match Shortcut::OpenListing.is_on() {
-            true => self.begin_listing(listed.as_ref(), self.site.config.pages_per_sweep),
-            false => {
-                self.begin_listing(listed.as_ref(), usize::MAX);
-                self.sweep_former_homes(usize::MAX);
-            }
-        }
+        self.begin_listing(listed.as_ref());
     }
 
     /// Drops entries and outlines of pages that have another home now. Until then no one looks at them.

@@ -177,8 +177,9 @@ impl Site {
 }
 
 impl PageCache {
-    /// Lists the pages whose homes differ from the `listed` ones, or all. If those are more than `at_once`, it owes the rest.
-    pub(crate) fn begin_listing(&mut self, listed: Option<&Homes>, at_once: usize) {
+    /// Lists the pages whose homes differ from the `listed` ones, or all. If it has more pages than one step looks at, it owes them.
+    pub(crate) fn begin_listing(&mut self, listed: Option<&Homes>) {
+        let at_once = self.site.config.pages_per_sweep;
         let Site { homes, me, listing, outbox, .. } = &mut self.site;
         let was_owed = std::mem::take(&mut listing.is_owed);
         let mut by_node = BTreeMap::<_, Vec<_>>::new();

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidepool_base::control::{Member, View};
-use tidepool_base::{Epoch, Incarnation, Moment, Shortcut};
+use tidepool_base::{Epoch, Incarnation, Moment};
 
 use crate::standing::Standing;
 
@@ -52,7 +52,7 @@ impl PostponedView {
 fn awaits_others(old: &View, new: &View, me: Incarnation) -> bool {
     let may_wait = |(was, is): (&Member, &Member)| {
         let is_demotion = was.incarnation == is.incarnation && was.is_staying() && is.is_demoted();
-        was == is || is_demotion && !is.shards().any(|it| it == me) && Shortcut::OpenListing.is_on()
+        was == is || is_demotion && !is.shards().any(|it| it == me)
     };
     new.members.len() >= old.members.len()
         && new.members != old.members
