@@ -308,6 +308,7 @@ impl Pool {
         });
         site.counters.reads_spared += 1;
         self.outlines.has_served = true;
+        self.note_newcomer(site, index);
         Some(index)
     }
 
