@@ -1,15 +1,8 @@
 //! Taking pages into the pool, and keeping it within its budget.
-//!
-//! Most pages that are read from a long history are used once. If each cost a step of the clock's hand, it would come
-//! round so often that pages in steady use fell to it. So most victims are *newcomers*, in the order of their arrival.
-//! Every eighth is the clock's, which lets a new set of pages in (bimodal insertion: Qureshi and others, 2007).
-
-use std::collections::VecDeque;
 
 use tidepool_base::PageId;
 
 use crate::contents::Contents;
-use crate::hollow::Remnant;
 use crate::pool::Pool;
 use crate::sharers::Revoked;
 use crate::site::Site;
@@ -18,34 +11,8 @@ use crate::site::Site;
 const MAX_EVICTION_STEPS: usize = 512;
 /// More than one transaction's lock and install come to.
 const BUSY_USES: u8 = 4;
-/// Newcomers have this share of the cache in which to be used again.
-const CACHE_BYTES_PER_NEW_BYTE: usize = 16;
-const VICTIMS_PER_CLOCKS_VICTIM: u64 = 8;
-
-/// The pages that have lately been loaded or made hollow, each with its size then. Some may have gone.
-#[derive(Default)]
-pub struct Newcomers {
-    pages: VecDeque<(PageId, usize)>,
-    bytes: usize,
-}
-
-impl Newcomers {
-    fn take_beyond(&mut self, most_bytes: usize) -> Option<PageId> {
-        let (id, bytes) = self.pages.pop_front_if(|_| self.bytes > most_bytes)?;
-        self.bytes -= bytes;
-        Some(id)
-    }
-}
 
 impl Pool {
-    pub fn note_newcomer(&mut self, site: &Site, index: usize) {
-        let (id, bytes) = (self.id(index), self.owned[index].memory_bytes());
-        self.newcomers.pages.push_back((id, bytes));
-        self.newcomers.bytes += bytes;
-        let most_bytes = 2 * site.config.cache_bytes / CACHE_BYTES_PER_NEW_BYTE;
-        while self.newcomers.take_beyond(most_bytes).is_some() {}
-    }
-
     /// Takes charge of a page that comes with locks and unsaved changes.
     pub fn adopt(&mut self, site: &mut Site, page: PageId, contents: Contents) -> usize {
         if !contents.locks.is_empty() {
@@ -72,11 +39,6 @@ impl Pool {
         for _ in 0..steps {
             if self.memory_bytes() <= budget {
                 return;
-            } else if !site.counters.evictions.is_multiple_of(VICTIMS_PER_CLOCKS_VICTIM)
-                && let Some(id) = self.newcomers.take_beyond(budget / CACHE_BYTES_PER_NEW_BYTE)
-            {
-                self.judge_newcomer(site, id);
-                continue;
             }
             self.hand += 1;
             if self.hand >= self.owned.len() + self.copies.len() {
@@ -100,18 +62,6 @@ impl Pool {
                 }
                 owned.uses -= u8::from(owned.uses > 1);
                 continue;
-            }
-            self.work_toward_eviction(site, index);
-        }
-    }
-
-    /// One that is used again is left to the clock. One that must be written first comes up again.
-    fn judge_newcomer(&mut self, site: &mut Site, id: PageId) {
-        let Some((index, _, owned)) = self.owned.get_full(&id) else { return };
-        let is_read_again = owned.uses > 1 && owned.remnant == Remnant::Nothing;
-        if owned.uses < BUSY_USES && !is_read_again && !owned.is_in_use() {
-            if owned.contents.unsaved.is_some() {
-                self.note_newcomer(site, index);
             }
             self.work_toward_eviction(site, index);
         }

@@ -308,7 +308,6 @@ impl Pool {
         });
         site.counters.reads_spared += 1;
         self.outlines.has_served = true;
-        self.note_newcomer(site, index);
         Some(index)
     }
 

@@ -43,7 +43,6 @@ impl Pool {
         pending: Option<&[PendingWrites]>,
     ) -> Vec<Operation> {
         let index = self.insert(id, contents);
-        self.note_newcomer(site, index);
         if !planted!(early_after_load) {
             site.floors.note_release(&mut self.owned[index].contents.traces);
         }

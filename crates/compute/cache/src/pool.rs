@@ -8,7 +8,7 @@ use tidepool_base::{Incarnation, Key, KeyRange, Moment, PageId, Timestamp, mark,
 
 use crate::chores::Chores;
 use crate::contents::Contents;
-use crate::eviction::Newcomers;
+
 use crate::hollow::{Hollow, Outlines, Remnant};
 use crate::listing::Census;
 use crate::marks::Checkpoints;
@@ -109,7 +109,6 @@ pub struct Pool {
     pub hand: usize,
     /// Of the whole pages and copies that it has passed over in this turn, since they are in steady use.
     pub busy_bytes: usize,
-    pub newcomers: Newcomers,
     pub last_eviction: Option<Moment>,
     /// Pages on which some transaction may be waiting for a lock.
     pub contended: FxHashSet<PageId>,
