@@ -11,4 +11,6 @@ From the simulator's `--outages`, which was written to trace a stall beside a cu
 The same stall had three more causes, all in the trial. It cut zones apart before a restarted store was a voter again, when a shipped one is not ready and the other two need each other.
 It did so while a healed zone's copies were still elsewhere. And it took stores without zones for placed by them, which is all that seed 7202323 showed. It now waits for the first two, and demands them.
 
+A cut that begins within about a second of a handover between those zones can still leave the successor waiting. Commits then go on, but no other holder of that slice can restart until the cut is mended.
+
 Test: the store's `handovers::no_seat_goes_to_a_store_that_is_cut_off_from_its_sources`, and the simulator's `commits_go_on_beside_cuts_between_zones_and_missing_stores`.

@@ -67,10 +67,12 @@ impl World {
         Some(format!("store{unsound} is unsound"))
     }
 
-    /// They do after a zone's last store has been healed away, until it has its share again.
+    /// They do after a zone's last store has been healed away, until it serves its share again.
     fn why_copies_share_a_zone(&mut self) -> Option<String> {
         let zones = |it: &Placement| {
-            BTreeSet::from_iter(it.holders().map(|it| zone_of(Place::Store(it.0.into()))))
+            let copies =
+                it.seats.iter().enumerate().map(|(seat, own)| it.former_in(seat).unwrap_or(*own));
+            BTreeSet::from_iter(copies.map(|it| zone_of(Place::Store(it.store.0.into()))))
         };
         let map = self.shape.has_zones.then(|| self.store_map())?;
         let (lane, slice, _) = map.all_placements().find(|it| zones(it.2).len() < COPIES)?;
