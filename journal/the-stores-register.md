@@ -11,6 +11,11 @@ B's disk says that B stands in for C, and [with three stores no one can take tha
 - Otherwise *arbiters* outside the slice save the boot in B's place. Whoever relies on B's word asks them first.
 - A learner takes a dead voter's place at once, if the voters would else be two.
 
+## What it gains
+
+`benchmarks/run restart-and-a-death`, at 1,000 transfers a second on a busy machine: the longest wait was 0.20, 0.21 and 0.28 s in three runs. Without the switch the run never ends.
+With 4 to 15 stores, the restarted one was ready 0.4 s after its start. If the second falls silent instead, that takes 4.3 s, which is how long the voters wait for it.
+
 ## Options
 
 | Option | What decided |
@@ -34,6 +39,7 @@ B's disk says that B stands in for C, and [with three stores no one can take tha
 - Two stores that go within the time of a write-off, or a C that restarts again before it has caught up. No disk is then provably current.
 - An arbiter that dies together with B, as when B's zone fails.
 - Among four stores, a C whose share has been moved away but for the last slices. It may then share none with the arbiter.
+- A successor that is seated while the former holder is catching up. The warrant is in that one's memory.
 - A new wait: C is dead, A restarts, and an arbiter dies just then. `accept-loss --without` that one ends it. If it shares a slice with A, it was waited for before too.
 
 ## The cold start beside a store that was healed away

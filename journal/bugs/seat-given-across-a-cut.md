@@ -8,7 +8,7 @@ From the simulator's `--outages`, which was written to trace a stall beside a cu
 
 **Fix.** It says so only while it hears those.
 
-The same stall had three more causes, all in the trial. It cut zones apart before a restarted store was a voter again, when a shipped one is not ready and the other two need each other.
+The same stall had three more causes, all in the trial. It cut zones apart before the status would have said that a store can be lost. Until a restarted store is a voter again, the other two need each other.
 It did so while a healed zone's copies were still elsewhere. And it took stores without zones for placed by them, which is all that seed 7202323 showed. It now waits for the first two, and demands them.
 
 A cut that begins within about a second of a handover between those zones can still leave the successor waiting. Commits then go on, but no other holder of that slice can restart until the cut is mended.

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidepool_base::StoreId;
-use tidepool_store::{Condition, Lane, LaneStatus};
+use tidepool_store::{Condition, Lane, LaneStatus, Status, outlook};
 use tidepool_store_client::COPIES;
 use tidepool_store_client::map::Placement;
 
+use super::StoreProcess;
 use super::disk::Damage;
 use crate::check::Verdict;
 use crate::director::Director;
@@ -67,6 +68,16 @@ impl World {
         Some(format!("store{unsound} is unsound"))
     }
 
+    /// By what the status would say.
+    fn why_no_store_is_spare(&mut self) -> Option<String> {
+        let status = |it: &StoreProcess| it.statuses().map(|[logs, pages]| Status { logs, pages });
+        let statuses = Vec::from_iter(self.stores.iter().map(status));
+        let spare = outlook::spare(&self.store_map(), |it, _| statuses[usize::from(it.0)].as_ref());
+        (spare <= Some(0))
+            .then(|| "a slice has only two copies".to_owned())
+            .or(self.why_voters_change())
+    }
+
     /// They do after a zone's last store has been healed away, until it serves its share again.
     fn why_copies_share_a_zone(&mut self) -> Option<String> {
         let zones = |it: &Placement| {
@@ -116,7 +127,7 @@ impl Director {
         self.world.with(|world| note!(world, "FAULT {trial:?}"));
         self.demand("sound stores", World::why_stores_are_unsound).await?;
         if is_for_many || trial == Trial::CutBetweenZones {
-            self.demand("all voters are back", World::why_voters_change).await?;
+            self.demand("a store can be lost", World::why_no_store_is_spare).await?;
         }
         let mut seats = [0, 1, 2];
         self.random.shuffle(&mut seats);
