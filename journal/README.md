@@ -250,6 +250,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [A shortcut says what it does](duties-of-writes.md)
 - [Waiting with a commit in hand](waiting-with-a-commit-in-hand.md)
 - [One line for each row](one-line-for-each-row.md)
+- [Lazy turns](lazy-turns.md)
 - [Doomed waiters leave at once](doomed-waiters.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)

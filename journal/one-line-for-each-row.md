@@ -53,6 +53,6 @@ So of the modes that the design meant to replace, only their bookkeeping has gon
 
 ## Lazy turns
 
-They are not built. An entry can now be admitted before it has its turn, and its node holds back the requests that need that. Still missing are an entry that does not block a reader,
+They were [built later](lazy-turns.md), in another way. An entry can now be admitted before it has its turn, and its node holds back the requests that need that. Still missing are an entry that does not block a reader,
 dooming it when that reader writes, numbers for the order after an eviction, and a COMMIT that waits for earlier reservers.
 A transfer with a `bigserial` would gain little until an open transaction can draw under rows that it only shares.

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 932: 903 fixed, 9 refused, 7 left, 13 no bug.
+Of 934: 905 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -439,6 +439,8 @@ Of 932: 903 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
 | stop | [A deferrable key's check waited for one who waited for it](deferrable-key-waited-for-its-own-waiter.md) | fixed |
+| promise | [A blind COMMIT could pass a commit that had entered the row before it](blind-commit-passes-a-commit-in-hand.md) | fixed |
+| promise | [A locking cursor made the lock of a row stronger that it passed over](cursor-strengthens-lock-of-own-increment.md) | fixed |
 | promise | [A deferrable UNIQUE key gave two errors that PostgreSQL does not](deferrable-key-gives-needless-errors.md) | fixed |
 | promise | [Another node's death failed a waiter whose row had been replaced just before its wait](eviction-failed-a-waiter-for-a-fresh-row.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |

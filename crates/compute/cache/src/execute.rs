@@ -20,7 +20,7 @@ use crate::page_cache::PageCache;
 use crate::placement::Advice;
 use crate::pool::Owned;
 use crate::programs::Programs;
-use crate::row_locks::committed;
+use crate::row_locks::{RowLocks, committed};
 use crate::sample::continue_sample;
 use crate::sharers::Revoked;
 use crate::site::Site;
@@ -179,6 +179,15 @@ impl PageCache {
             Action::LockFirst { .. } => admitted = locks.admit_taker(operation, page, outbox),
             Action::Cancel { key, waiting } => {
                 locks.cancel(&key, (transaction, waiting), leaf(page), outbox);
+            }
+            Action::Reorder { key, waiting, blocker } => {
+                let reorder = |row: &mut RowLocks| _ = row.reorder((transaction, waiting), blocker);
+                locks.change_bookings(&key, leaf(page), outbox, reorder);
+            }
+            Action::CloseBooking { key } => {
+                locks.change_bookings(&key, leaf(page), outbox, |row| {
+                    _ = row.bookings.close(transaction)
+                });
             }
             Action::Advance { key, state, answered } => {
                 locks.advance(&key, (transaction, state), answered, leaf(page), outbox)

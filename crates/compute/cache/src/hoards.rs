@@ -33,7 +33,9 @@ impl Hoards {
             return;
         }
         let is_shared = |row: &RowLocks| {
-            !row.waiters.is_empty() || row.holders.iter().any(|it| it.transaction != transaction)
+            !row.waiters.is_empty()
+                || !row.bookings.is_empty()
+                || row.holders.iter().any(|it| it.transaction != transaction)
         };
         let mut keys_of_others = KeyMap::default();
         for (key, _) in rows.iter().filter(|(_, row)| is_shared(row)) {

@@ -7,6 +7,7 @@
 mod ahead;
 mod appetite;
 mod batch;
+mod bookings;
 mod chain;
 mod checkpoint;
 mod chores;
@@ -76,6 +77,7 @@ mod waivers;
 mod warming;
 
 pub use crate::batch::BATCH as WARMING_BATCH;
+pub use crate::bookings::{Place, Turn};
 pub use crate::config::{Config, Placement};
 pub use crate::departures::Custody;
 pub use crate::line::{Awaits, State, Unstamped};

@@ -12,6 +12,7 @@ use tidepool_btree::{Leaf, Page};
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, Pick, Premise, RowKey};
 
+use crate::bookings::Turn;
 use crate::escrow::Terms;
 use crate::hoards::Hoards;
 use crate::line::{Awaits, State};
@@ -108,7 +109,9 @@ impl LockTable {
     /// Whether no one holds a lock that writes, or could get one without passing [`crate::PageCache::execute`] again.
     pub fn has_only_shared(&self) -> bool {
         let is_shared = |row: &RowLocks| {
-            row.waiters.is_empty() && row.holders.iter().all(|it| !it.mode.writes())
+            row.waiters.is_empty()
+                && row.bookings.is_empty()
+                && row.holders.iter().all(|it| !it.mode.writes())
         };
         self.readers.is_empty()
             && self.overtakers.is_empty()
@@ -244,12 +247,12 @@ impl LockTable {
     /// Answers an [`Action::Lock`], or queues it and returns true.
     pub fn lock(
         &mut self,
-        operation: Operation,
+        mut operation: Operation,
         caller: Caller,
         leaf: &Leaf,
         outbox: &mut Outbox,
     ) -> bool {
-        let Action::Lock { key, want, wait } = &operation.action else { unreachable!() };
+        let Action::Lock { key, want, wait } = &mut operation.action else { unreachable!() };
         let transaction = operation.transaction;
         // Even its own: a row in a gap would let the page be cut there before the gap is filled.
         if self.locks.gap_at(key).is_some() {
@@ -261,6 +264,8 @@ impl LockTable {
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         self.hoards.note_request(transaction, key);
+        let ends_waits = !row.bookings.is_empty() && row.line_up(transaction, want);
+        let (key, want) = (&*key, &*want);
         if want.awaits != Awaits::Sharers {
             row.make_way_for(transaction);
         }
@@ -273,7 +278,10 @@ impl LockTable {
         let is_upgrade = || row.is_upgrade(transaction, want);
 
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
-        let has_turn = row.waiters.is_empty() || want.mode == LockMode::KeyShare || is_upgrade();
+        let has_turn = row.waiters.is_empty()
+            || want.mode == LockMode::KeyShare
+            || is_upgrade()
+            || want.overlaps_with_sharers() && row.has_only_passable_waiters();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
             true => row.waiters.iter().filter(|waiter| waiter.want().lacks_snapshot()).count(),
             false => 0,
@@ -289,11 +297,20 @@ impl LockTable {
             true => Outcome::Occupied(leaf.newest(key).1),
             false => Outcome::Busy,
         };
-        let Some(outcome) = outcome.or_else(|| (!*wait).then(busy)) else {
+        // A commit waits for the bookings of all its rows at once. It hears "busy" if a holder is in its way after that.
+        let waits = *wait || want.takes_turn() && want.is_passable(row.bookings.first_open());
+        let Some(outcome) = outcome.or_else(|| (!waits).then(busy)) else {
             let key = key.clone();
             let is_upgrade = row.is_upgrade(transaction, want);
             let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
-            let place = if is_upgrade { upgrades } else { row.place_in_queue(transaction, want) };
+            let place = match is_upgrade {
+                true => row
+                    .waiters
+                    .range(..upgrades)
+                    .position(|it| want.is_booked_before(it.want()))
+                    .unwrap_or(upgrades),
+                false => row.place_in_queue(transaction, want),
+            };
             if let (Premise::Fetch, Some(deleter)) = (&want.premise, row.waiters.front_mut()) {
                 deleter.absentees = deleter.absentees.saturating_sub(1);
             }
@@ -307,13 +324,19 @@ impl LockTable {
             self.settle(&key, leaf, outbox);
             return true;
         };
-        let is_granted =
-            matches!(outcome, Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Chained { .. });
+        let is_granted = matches!(
+            outcome,
+            Outcome::Granted(_)
+                | Outcome::Entered(_)
+                | Outcome::Chained { .. }
+                | Outcome::Booked(_)
+        );
         outbox.answer(caller, outcome);
         if want.may_take_row() && !row.waiters.is_empty() {
             row.turn_away_behind_deleter(transaction, leaf.newest(key).1, outbox);
         }
-        if !is_granted || want.may_take_row() || matches!(want.premise, Premise::Peek) {
+        if !is_granted || ends_waits || want.may_take_row() || matches!(want.premise, Premise::Peek)
+        {
             self.settle(key, leaf, outbox);
         }
         false
@@ -335,6 +358,20 @@ impl LockTable {
         let waiter = place.and_then(|place| row.waiters.remove(place));
         if let Some(waiter) = waiter.or_else(|| row.cancel_nominee((transaction, ticket))) {
             outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
+            self.settle(key, leaf, outbox);
+        }
+    }
+
+    /// And then lets in whoever can go ahead.
+    pub fn change_bookings(
+        &mut self,
+        key: &Key,
+        leaf: &Leaf,
+        outbox: &mut Outbox,
+        change: impl FnOnce(&mut RowLocks),
+    ) {
+        if let Some(row) = self.locks.rows.get_mut(key) {
+            change(row);
             self.settle(key, leaf, outbox);
         }
     }
@@ -443,6 +480,7 @@ impl LockTable {
                 Locks::All | Locks::One(_) | Locks::Unheard => {}
             }
             row.remove_holders(is_released);
+            row.bookings.release(transaction, released);
             row.wake(&key, leaf, outbox);
             if row.is_empty() {
                 self.locks.rows.remove(&key);
@@ -535,6 +573,7 @@ impl LockTable {
     ) -> bool {
         let is_alone = |row: &RowLocks| {
             row.waiters.is_empty()
+                && row.bookings.is_empty()
                 && row.holders.iter().all(|it| is_released(it.transaction) && !it.is_chained)
         };
         let may = self.readers.is_empty()
@@ -661,7 +700,9 @@ impl LockTable {
         page: &'a Page,
     ) -> impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)> + use<'a> {
         let is_free = move |row: &RowLocks| {
-            row.waiters.is_empty() && !row.holders.iter().any(|it| it.mode.conflicts_with(mode))
+            row.waiters.is_empty()
+                && !row.holders.iter().any(|it| it.mode.conflicts_with(mode))
+                && (row.bookings.is_empty() || !mode.conflicts_with(LockMode::NoKeyUpdate))
         };
         let leaf = page.leaf().expect("rows are on leaves");
         let rows = leaf.scan(range, Timestamp::MAX, false).flatten();
@@ -818,8 +859,10 @@ impl LockTable {
         let everything = KeyRange::default();
         let describe = |(key, row): (&Key, &RowLocks)| {
             let nominees = u32::from(row.nominee.is_some());
-            let (holders, waiters) =
-                (row.holders.len() as u32 - nominees, row.waiters.len() as u32 + nominees);
+            let (holders, waiters) = (
+                row.holders.len().max(row.bookings.len()) as u32 - nominees,
+                row.waiters.len() as u32 + nominees,
+            );
             Some(QueuedRow {
                 tree: page.tree,
                 key: key.clone(),
@@ -849,7 +892,7 @@ impl LockTable {
             row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
             // In a crowd, the first waiter names the holders, and later ones like it name that waiter.
             let is_crowd = row.waiters.len() * row.holders.len() > MAX_WAITS_OF_A_ROW;
-            let mut spokesmen = BTreeMap::new();
+            let (mut spokesmen, first_open) = (BTreeMap::new(), row.bookings.first_open());
             for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.is_reported())
             {
                 let Operation { transaction, ticket, .. } = waiter.operation;
@@ -857,8 +900,17 @@ impl LockTable {
                 let is_ahead =
                     matches!(waiter.want().premise, Premise::Successor { is_ahead: true, .. });
                 let age = if is_ahead || waiter.want().is_of_delegate() { 0 } else { waiter.age };
-                let wait =
-                    |blocker| Wait { waiter: transaction, ticket, blocker, age, behind: None };
+                let wait = |blocker| Wait {
+                    waiter: transaction,
+                    ticket,
+                    blocker,
+                    age,
+                    behind: None,
+                    is_for_booking: false,
+                };
+                let earlier = waits.len();
+                let behind_booking = |blocker| Wait { is_for_booking: true, ..wait(blocker) };
+                waits.extend(row.bookings.blockers(waiter.want()).map(behind_booking));
                 let own = row.holders.iter().take_while(|_| is_crowd && waiter.is_upgrade);
                 let held = own.filter(|it| it.transaction == transaction).map(|it| it.mode).max();
                 let modes = (held, waiter.want().mode);
@@ -873,11 +925,21 @@ impl LockTable {
                 if waits.len() > before {
                     spokesmen.extend(is_crowd.then_some((modes, transaction)));
                     continue;
+                } else if waits.len() > earlier {
+                    continue;
                 }
                 // No lock is in its way. So it waits for its turn, or for reservations to end.
-                if place > 0 && !waiter.is_upgrade {
-                    waits.push(wait(row.waiters[0].operation.transaction));
+                let may_pass = |it: &&Waiter| {
+                    waiter.want().overlaps_with_sharers() && it.want().is_passable(first_open)
+                };
+                let ahead = row.waiters.range(..place).find(|it| !may_pass(it));
+                if let Some(ahead) = ahead.filter(|_| !waiter.is_upgrade) {
+                    waits.push(wait(ahead.operation.transaction));
                 } else {
+                    let booked = row.bookings.unreserved(transaction);
+                    let minds_all =
+                        matches!(waiter.want().turn, Turn::Lazy { .. } | Turn::Unbooked(_));
+                    waits.extend(booked.filter(|_| minds_all).map(behind_booking));
                     let others = row.writers().filter(|holder| holder.transaction != transaction);
                     waits.extend(others.map(|holder| wait(holder.transaction)));
                 }

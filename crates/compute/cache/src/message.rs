@@ -12,6 +12,7 @@ use tidepool_protocol::intent::{Uncommitted, WriterId};
 use tidepool_protocol::prepared::Hold;
 use tidepool_protocol::{LockMode, LockedRow, Pick, Premise};
 
+use crate::bookings::{Place, Turn};
 use crate::contents::Contents;
 use crate::intents::WriterState;
 use crate::line::{Awaits, State, Unstamped};
@@ -105,6 +106,16 @@ pub enum Action {
     Cancel {
         key: Key,
         waiting: Ticket,
+    },
+    /// Lets a `Lock` that is waiting go past the booking of `blocker`, which is in a deadlock with it (`bookings.rs`).
+    Reorder {
+        key: Key,
+        waiting: Ticket,
+        blocker: TransactionId,
+    },
+    /// The transaction must wait for its turn on another row, so no one is to wait for its booking of this one.
+    CloseBooking {
+        key: Key,
     },
     Release {
         key: Key,
@@ -242,6 +253,8 @@ impl Action {
             | Action::Glimpse { key, .. }
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
+            | Action::Reorder { key, .. }
+            | Action::CloseBooking { key }
             | Action::Release { key, .. }
             | Action::Advance { key, .. }
             | Action::Offer { key, .. }
@@ -283,6 +296,8 @@ impl Action {
             | Action::Glimpse { key, .. }
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
+            | Action::Reorder { key, .. }
+            | Action::CloseBooking { key }
             | Action::Release { key, .. }
             | Action::Pledge { key, .. }
             | Action::Redeem { key, .. }
@@ -488,6 +503,7 @@ pub struct Want {
     /// If it is an increment: the state in which it enters the row's line.
     pub state: State,
     pub awaits: Awaits,
+    pub turn: Turn,
     pub interest: Interest,
     /// It first waits for the releases of those holders that have ended, or whose commits are being logged.
     pub outwaits_ended: bool,
@@ -522,6 +538,7 @@ impl Want {
             incumbent_at: None,
             state: State::Open,
             awaits: Awaits::All(State::Stamped),
+            turn: Turn::Ordinary,
             interest: Interest::Lasting,
             outwaits_ended: false,
             most_bytes: None,
@@ -636,6 +653,8 @@ pub enum Outcome {
     Dated(Timestamp),
     /// `Refused`, to a ranked reservation on a row that others pass along a chain.
     JoinChain,
+    /// A lazy increment has this place in its row's line (`bookings.rs`).
+    Booked(Place),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -51,7 +51,8 @@ impl Nominee {
     pub fn report_wait(&mut self) -> Option<Wait> {
         self.waiter.age += 1;
         let ((waiter, ticket), age) = (self.grant(), self.waiter.age);
-        let wait = Wait { waiter, ticket, blocker: self.patron, age, behind: None };
+        let wait =
+            Wait { waiter, ticket, blocker: self.patron, age, behind: None, is_for_booking: false };
         self.waiter.is_reported().then_some(wait)
     }
 }
@@ -60,7 +61,11 @@ impl RowLocks {
     /// Nominates the first waiter, if nothing but one open transaction's reservations is in its way.
     pub fn nominate(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) -> Option<()> {
         let first = self.waiters.front().filter(|it| {
-            self.nominee.is_none() && !it.is_upgrade && Shortcut::Nomination.is_on()
+            self.nominee.is_none()
+                && !it.is_upgrade
+                && !it.want().is_lazy()
+                && self.bookings.is_empty()
+                && Shortcut::Nomination.is_on()
         })?;
         let (caller, want) = (first.operation.caller(), first.want());
         let (Premise::Allows { increment, is_exclusive: true }, Awaits::All(State::InHand)) =

@@ -67,6 +67,7 @@ pub enum Obstacle {
     ForecastsFail,
     NoOffer,
     CannotFollow,
+    LazyTurn,
 }
 
 impl Obstacle {
@@ -78,8 +79,11 @@ impl Obstacle {
                 "a CHECK or WHERE could fail, depending on how the holders' increments end"
             }
             Self::OpenIncrement => {
-                "an increment is in a transaction that is open to its client; they would overlap if \
-                 the table had SET (increments = deferred)"
+                "an increment is in a transaction that is open to its client; they would overlap after \
+                 ALTER DATABASE ... SET tidepool.increments = lazy, or if the table had SET (increments = deferred)"
+            }
+            Self::LazyTurn => {
+                "increments are lazy, but an earlier one's transaction is still open, or has gone on to read"
             }
             Self::HolderReads => "the waiter only increments it, but a holder has read it",
             Self::WaiterReads => "the holders only increment it, but the waiter reads it",
@@ -117,4 +121,6 @@ pub struct Wait {
     pub age: u32,
     /// If it waits to enter a table lock: the ticket with which the blocker has closed that.
     pub behind: Option<Ticket>,
+    /// The blocker has only booked the row, so the waiter may pass it to end a deadlock (`bookings.rs`).
+    pub is_for_booking: bool,
 }

@@ -9,6 +9,7 @@ use tidepool_btree::Leaf;
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, LockedRow, Premise};
 
+use crate::bookings::{Bookings, Turn};
 use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
 use crate::followers::NeedForChain;
@@ -123,6 +124,7 @@ pub struct RowLocks {
     /// The sum of the holders' reservations.
     pub reserved: Terms,
     pub waiters: VecDeque<Waiter>,
+    pub bookings: Bookings,
     pub nominee: Option<Box<Nominee>>,
     pub chain: Chain,
     pub need_for_chain: NeedForChain,
@@ -147,15 +149,22 @@ impl RowLocks {
         leaf: &Leaf,
     ) -> Option<Outcome> {
         let transaction = caller.transaction;
-        if self.holders.iter().any(|holder| holder.blocks(transaction, want)) {
-            return None;
+        let is_blocked = self.bookings.block(want)
+            || self.holders.iter().any(|holder| holder.blocks(transaction, want));
+        match want.turn {
+            Turn::Lazy { may_have_turn: true } if !is_blocked && self.bookings.is_empty() => {}
+            Turn::Lazy { .. } | Turn::Restore(_) => return self.book(caller, key, want, leaf),
+            _ if is_blocked => return None,
+            _ => {}
         }
         let mut outcome = Outcome::Granted(None);
         let Want { mode, is_brief, is_ranked, principal, .. } = *want;
         let mut holder = Holder { is_brief, is_ranked, principal, ..Holder::new(caller, mode) };
         match &want.premise {
             // The asker's node has put these in other terms.
-            Premise::Late | Premise::Mark | Premise::Held => return Some(Outcome::Refused),
+            Premise::Late | Premise::Mark | Premise::Held | Premise::Lazy { .. } => {
+                return Some(Outcome::Refused);
+            }
             Premise::Any | Premise::Entry => {
                 holder.only_takes = want.is_claim && want.mode == LockMode::Update;
                 holder.is_entry = matches!(want.premise, Premise::Entry);
@@ -222,6 +231,12 @@ impl RowLocks {
                     return (!depends || planted!(refuse_without_waiting))
                         .then_some(Outcome::Refused);
                 }
+                if matches!(want.turn, Turn::Unbooked(_))
+                    && !self.admits_beside_bookings(&terms, &row)
+                {
+                    return None;
+                }
+                self.bookings.note_reserved(transaction);
                 self.reserved.add(&terms);
                 holder.reservation = Some(terms);
                 (holder.is_shared, holder.state) = (!is_exclusive, want.state);
@@ -271,10 +286,14 @@ impl RowLocks {
     pub fn is_upgrade(&self, transaction: TransactionId, want: &Want) -> bool {
         let is_own = |by| by == transaction || Some(by) == want.principal;
         let mut held = self.holders.iter().filter(|holder| is_own(holder.transaction));
-        held.any(|holder| {
-            holder.mode > LockMode::KeyShare
-                || self.waiters.iter().any(|waiter| waiter.want().mode.conflicts_with(holder.mode))
-        })
+        self.bookings.has(transaction)
+            || held.any(|holder| {
+                holder.mode > LockMode::KeyShare
+                    || self
+                        .waiters
+                        .iter()
+                        .any(|waiter| waiter.want().mode.conflicts_with(holder.mode))
+            })
     }
 
     pub fn drop_followers(&mut self, followers: Vec<TransactionId>) {
@@ -291,6 +310,7 @@ impl RowLocks {
             want.premise,
             Premise::Absent | Premise::AbsentSince(_) | Premise::FetchUnlessTaken
         ) && self.holders.iter().all(|holder| holder.mode.only_locks())
+            && self.bookings.is_empty()
             && leaf.newest(key).0.is_some()
     }
 
@@ -383,6 +403,15 @@ impl RowLocks {
             .then_some(place)
     }
 
+    fn keeps_waiting(&self, waiter: &Waiter) -> bool {
+        let Operation { transaction, action: Action::Lock { want, wait: true, .. }, .. } =
+            &waiter.operation
+        else {
+            return false;
+        };
+        self.bookings.block(want) || self.holders.iter().any(|it| it.blocks(*transaction, want))
+    }
+
     /// Passes the lock straight to the waiters whose turn it is.
     pub fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
         self.answer_nominee(outbox);
@@ -390,8 +419,20 @@ impl RowLocks {
         if is_long {
             self.let_sharers_go_first();
         }
-        let mut index = 0;
-        while self.waiters.get(index).is_some_and(|waiter| index == 0 || waiter.is_upgrade) {
+        // The first `passable` of those before `index` only wait for an open booking.
+        let (mut index, mut passable, first_open) = (0, 0, self.bookings.first_open());
+        while let Some(next) = self.waiters.get(index) {
+            let may_pass = index == passable && next.want().overlaps_with_sharers();
+            if !(index == 0 || next.is_upgrade || may_pass) {
+                break;
+            } else if next.want().is_passable(first_open) {
+                (passable, index) = (passable + usize::from(index == passable), index + 1);
+                continue;
+            } else if next.want().takes_turn() && self.keeps_waiting(next) {
+                // There may be thousands, and to take one out and put it back moves the others.
+                index += 1;
+                continue;
+            }
             let mut waiter = self.waiters.remove(index).expect("it was just seen");
             // Clients know that it came first, and could tell if a later one passed it.
             if !is_long && waiter.is_reported() && waiter.sets_columns() {
@@ -403,6 +444,9 @@ impl RowLocks {
                 Some(outcome) => {
                     self.still_reports = 0;
                     outbox.answer(caller, outcome);
+                }
+                None if matches!(waiter.operation.action, Action::Lock { wait: false, .. }) => {
+                    outbox.answer(caller, Outcome::Busy)
                 }
                 None => {
                     self.waiters.insert(index, waiter);
@@ -479,10 +523,14 @@ impl RowLocks {
         let mut others = self.holders.iter().filter(|holder| holder.transaction != transaction);
         let blocker = others.find(|holder| holder.blocks(transaction, want));
         Some(match (&want.premise, blocker) {
+            _ if want.takes_turn() || self.bookings.block(want) => Obstacle::LazyTurn,
             (_, Some(holder)) if !holder.mode.writes() => Obstacle::SharedLock,
             (Premise::Allows { .. }, None) => Obstacle::BoundInDoubt,
             (Premise::Allows { .. }, Some(holder)) if holder.reservation.is_some() => {
-                Obstacle::OpenIncrement
+                match want.turn {
+                    Turn::Ordinary => Obstacle::OpenIncrement,
+                    _ => Obstacle::LazyTurn,
+                }
             }
             (Premise::Allows { .. }, Some(_)) => Obstacle::HolderReads,
             (Premise::Successor { .. }, Some(holder)) if holder.reservation.is_some() => {
@@ -495,7 +543,7 @@ impl RowLocks {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.holders.is_empty() && self.waiters.is_empty()
+        self.holders.is_empty() && self.waiters.is_empty() && self.bookings.is_empty()
     }
 }
 

@@ -186,11 +186,19 @@ impl TableLocks {
                 blocker: TransactionId { node: me, number },
                 age,
                 behind: None,
+                is_for_booking: false,
             }));
             let behind = Some(ticket);
             for (waiter, _, ticket) in entering.clone().filter(|it| closure.keeps_out(it.1, it.0)) {
                 // It came after the table lock was closed.
-                waits.push(Wait { waiter, ticket, blocker: closer, age: age - 1, behind });
+                waits.push(Wait {
+                    waiter,
+                    ticket,
+                    blocker: closer,
+                    age: age - 1,
+                    behind,
+                    is_for_booking: false,
+                });
             }
         }
     }

@@ -45,6 +45,11 @@ pub enum EngineError {
     /// It has used the catalog ahead of a lock, and DDL has come in between. It may run again at once. No client sees it.
     #[error("the transaction must run again, because definitions have changed")]
     DefinitionsChanged,
+    /// Its client has heard of an increment, or of an id, that can no longer be committed. All its later requests fail too.
+    #[error(
+        "could not serialize access because another transaction has overtaken a lazy increment"
+    )]
+    LostTurn,
 
     // The rest come from `Transaction`, never from an `Engine`.
     #[error("could not serialize access due to concurrent update")]
@@ -121,6 +126,7 @@ impl EngineError {
             | Self::WrongGuess
             | Self::Rerun
             | Self::DefinitionsChanged
+            | Self::LostTurn
             | Self::Cascade => "40001",
             Self::Terminated => "57P01",
             Self::Deadlock => "40P01",

@@ -20,8 +20,8 @@ pub use error::{EngineError, STOP_PATIENCE};
 pub use post::{POST_BELL, Post, Roster};
 pub use premise::Premise;
 pub use request::{
-    Awaited, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, Pick, Proviso, ReadSet, Reply,
-    Request, RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy, Write,
-    closed_mark, standby_mark,
+    Awaited, Booking, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, Pick, Proviso,
+    ReadSet, Reply, Request, RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy,
+    Write, closed_mark, standby_mark,
 };
 pub use schema::{ChangedTopic, Redefinition, Reliance, SchemaPremise, TopicHash, TopicSet};

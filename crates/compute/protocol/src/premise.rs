@@ -67,6 +67,9 @@ pub enum Premise {
     Mark,
     /// The transaction holds a lock that writes, or reservations for the additions, so the node asks for none.
     Held,
+    /// An exclusive `Allows`, for a transaction that can take its turn on the row later. Beside other increments it is only
+    /// *booked*, with no wait: see [`crate::Reply::Booked`]. It is never more than that unless it `may_have_turn`.
+    Lazy { increment: Arc<Increment>, may_have_turn: bool },
 }
 
 impl Premise {

@@ -159,6 +159,14 @@ pub enum Request {
     TryAcquire(Vec<KeyLock>),
     /// `Acquire`, which may end its wait early.
     AcquireWith(Vec<KeyLock>, Proviso),
+    /// `Acquire`, for rows that it has booked, in the order of their statements. These locks pass other bookings, but wait for
+    /// the earlier ones to come for their own turns. If one is refused, a holder of the row has broken its booking.
+    TakeTurns {
+        locks: Vec<KeyLock>,
+        /// The next request. The locks are then shared reservations, which wait for no booking, and their holders commit in the order of their draws,
+        /// as after [`Request::Rank`]. But it may go on to anything, and if it is overtaken it fails with [`crate::EngineError::LostTurn`].
+        draw: Option<crate::Draw>,
+    },
     /// Keeps pages from forgetting the deletions after this time, while the transaction lasts. The reply is `Unlocked`.
     KeepMarks(Timestamp),
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
@@ -262,6 +270,8 @@ pub enum Reply {
     },
     /// In the order asked. `None` is a row that [`WaitPolicy::Skip`] skipped.
     Locked(Vec<Option<LockedRow>>),
+    /// `Locked`, where these increments have only been booked.
+    Booked(Vec<Option<LockedRow>>, Vec<Booking>),
     Sampled(Vec<SampledLeaf>),
     Cut(Vec<Vec<Span>>),
     Unlocked,
@@ -282,6 +292,14 @@ pub enum Reply {
     Refused,
     /// `Refused`, after a wait without a snapshot, because one of these rows may leave its key or has left it.
     TurnedAway(Vec<Awaited>),
+}
+
+/// An increment that has a place in its row's line, and fits beside all others there. It is no lock: the transaction must
+/// [take its turn](Request::TakeTurns) before it relies on the row or commits.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Booking {
+    pub row: RowKey,
+    pub increment: Arc<Increment>,
 }
 
 /// A row that a statement has waited for. Any row that has come to its key after `since` is another.

@@ -54,6 +54,7 @@ impl Session {
             self.gate.admit(&transaction);
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
+            first.iter().for_each(|first| transaction.share_turn_habit(&first.drawing_habit));
             if let Some(first) =
                 first.filter(|first| self.can_rerun() && self.attempt.should_start(first))
             {

@@ -112,7 +112,10 @@ impl Session {
         }
         match source_of(function) {
             Some(source) => self.transaction().observe(source).await?,
-            None => _ = self.make_final().await?,
+            None => {
+                self.make_final().await?;
+                self.transaction().observe(Source::Anything).await?
+            }
         }
         if function.volatility == Volatile && function.name != "pg_notify" {
             self.transaction().fix_lent_snapshot().await?;

@@ -96,7 +96,7 @@ impl Session {
             && let Some(transaction) = &self.transaction
             && (transaction.is_speculating() || transaction.is_unverified())
         {
-            self.alarm.watch(Box::pin(transaction.observe(Source::Anything)).as_mut()).await?;
+            self.alarm.watch(Box::pin(transaction.stop_assuming()).as_mut()).await?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Increments that are answered at once, and take their turn on the row only when it matters.
 //!
-//! This is a design, which no code follows yet (`journal/models-of-the-fourth-design.md`). Three open
+//! `journal/lazy-turns.md` says where the code differs. Three open
 //! transactions run any mix of [`PROGRAMS`] on two rows, neither of which may fall below zero. Any may
 //! roll back at any step, and one eviction may take the owners' lines.
 //!

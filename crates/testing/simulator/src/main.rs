@@ -53,6 +53,9 @@ struct Arguments {
     /// Let stores and the links between zones fail in one trial after another
     #[arg(long, conflicts_with_all = ["sql", "chains", "spills", "steady", "payday", "ranks"])]
     outages: bool,
+    /// Let the clients speak SQL, with lazy increments
+    #[arg(long, conflicts_with_all = ["sql", "chains", "spills", "steady", "payday", "ranks", "outages"])]
+    turns: bool,
     /// Turn shortcuts, as in "all=off,escrow=on", or let each seed draw its own with "random"
     #[arg(long, value_name = "CHANGES", value_parser = shortcuts, conflicts_with = "hunt")]
     shortcuts: Option<String>,
@@ -61,7 +64,7 @@ struct Arguments {
     plant: Option<Bug>,
     /// Find a seed that catches each of these planted bugs, or of all: a remembered one, or else one of 5000
     #[arg(long, value_name = "BUG", value_parser = Bug::named, num_args = 0..)]
-    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "steady", "payday", "ranks", "outages", "like"])]
+    #[arg(conflicts_with_all = ["seed", "plant", "stack", "sql", "chains", "spills", "steady", "payday", "ranks", "outages", "turns", "like"])]
     hunt: Option<Vec<Bug>>,
     /// Write the seeds that the hunt finds into planted-bugs.txt
     #[arg(long, requires = "hunt")]
@@ -84,6 +87,7 @@ impl Arguments {
             _ if self.spills => shape.with_spills(),
             _ if self.steady => shape.with_steady_load(),
             _ if self.payday => shape.with_payday(),
+            _ if self.turns => shape.with_turns(),
             _ if self.ranks => shape.with_ranks(),
             _ if self.outages => shape.with_outages(),
             _ if self.sql => shape.with_sql(),

@@ -231,6 +231,15 @@ impl Shape {
         shape
     }
 
+    /// Like [`Self::with_sql`], where increments are lazy.
+    pub fn with_turns(self) -> Shape {
+        let mut shape = self.with_sql();
+        let random = &mut Random::new(shape.seed.rotate_left(40) ^ 11);
+        shape.sql = shape.sql.map(|workload| workload.with_turns(random));
+        shape.workload.clients_per_node = shape.workload.clients_per_node.max(3);
+        shape
+    }
+
     /// Like [`Self::with_sql`], under the load of `sql/steady.rs`.
     pub fn with_steady_load(self) -> Shape {
         let mut shape = self.with_sql();
@@ -312,6 +321,7 @@ impl Shape {
             Some(_) if self.load == Load::Payday => " --payday",
             Some(workload) if workload.has_batches => " --spills",
             Some(workload) if workload.has_ranks => " --ranks",
+            Some(workload) if workload.increments == "lazy" => " --turns",
             Some(_) => " --sql",
         };
         let chains = if self.workload.has_chains { " --chains" } else { "" };

@@ -41,6 +41,23 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
 }
 
 #[test]
+fn a_booking_meets_a_draw_a_read_a_deadlock_and_an_eviction() {
+    let mut unreached = vec![
+        "lazy_draw_is_ranked",
+        "turns_are_taken",
+        "booking_is_broken",
+        "waiter_passes_booking",
+        "booking_meets_eviction",
+    ];
+    let reaches_the_last = |seed| {
+        let summary = run(&Shape::draw(seed, None).with_turns(), false).unwrap();
+        unreached.retain(|mark| summary.mark(mark) == 0);
+        unreached.is_empty()
+    };
+    assert!((0..200).any(reaches_the_last), "no seed reached {unreached:?}");
+}
+
+#[test]
 fn a_handover_meets_an_eviction() {
     assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
 }

@@ -36,6 +36,11 @@ fn the_first_seeds_pass_with_spills() {
 }
 
 #[test]
+fn the_first_seeds_pass_with_lazy_turns() {
+    assert_all_pass(40, |seed| Shape::draw(seed, None).with_turns());
+}
+
+#[test]
 fn the_first_seeds_pass_with_ranks() {
     assert_all_pass(40, |seed| Shape::draw(seed, None).with_ranks());
 }

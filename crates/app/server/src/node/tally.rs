@@ -99,6 +99,7 @@ impl Cause {
             | Request::Acquire(_)
             | Request::TryAcquire(_)
             | Request::AcquireWith(..)
+            | Request::TakeTurns { .. }
             | Request::LeaveChains
             | Request::Unfollow
             | Request::Represent { .. }

@@ -23,10 +23,18 @@ fn status_names_the_table_of_a_hot_row_and_the_cure() {
         let status = status();
         status.contains("a hot row of fees, for which 3 transactions wait")
             && status.contains("SET (increments = deferred)")
+            && status.contains("ALTER DATABASE ... SET tidepool.increments = lazy")
     });
     holder.batch_execute("COMMIT").unwrap();
     waiters.into_iter().for_each(|waiter| _ = waiter.join().unwrap());
     assert!(!status().contains("hot row"));
+
+    holder.batch_execute("ALTER DATABASE tidepool SET tidepool.increments = lazy").unwrap();
+    let mut payers = [0, 1, 2].map(|node| cluster.connect(node));
+    for sql in [ADD, "COMMIT"] {
+        payers.iter_mut().for_each(|payer| payer.batch_execute(sql).unwrap());
+    }
+    assert_eq!(holder.query_one("SELECT total FROM fees", &[]).unwrap().get::<_, i64>(0), 7);
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Isolation, with each client on a node of its own.
 
+use std::path::PathBuf;
+
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually, play_all};
+use tidepool_testbed::{Cluster, PASSWORD, RawClient, eventually, play_all, repository};
 
 use crate::start;
 
@@ -22,6 +24,20 @@ fn the_scripts_come_out_as_on_postgres() {
     ] {
         let parameters = [("user", "tidepool"), ("tidepool.increments", increments)];
         play_all(directories, &parameters, PASSWORD, |client| cluster.port(client));
+    }
+}
+
+#[test]
+fn lazy_increments_wait_as_the_manual_says_and_change_no_other_script() {
+    let cluster = start("--nodes 3");
+    let together = repository("crates/sql/pgwire/tests/scenarios/together").read_dir().unwrap();
+    let paths = Vec::from_iter(together.map(|entry| entry.unwrap().path()));
+    // A deadlock gets another SQLSTATE.
+    let is_alike = |path: &&PathBuf| !std::fs::read_to_string(path).unwrap().contains("40P01");
+    let alike = paths.iter().filter(is_alike).map(|path| path.to_str().unwrap());
+    let parameters = [("user", "tidepool"), ("tidepool.increments", "lazy")];
+    for scripts in [vec!["lazy"], alike.collect()] {
+        play_all(&scripts, &parameters, PASSWORD, |client| cluster.port(client % 3));
     }
 }
 
@@ -185,6 +201,10 @@ fn every_style_and_level_at_once_keeps_the_invariants() {
             "locked",
             "deferred",
             "deferred",
+            "lazy",
+            "lazy",
+            "lazy",
+            "lazy",
         ];
         let start = |(number, increments): (u16, &'static str)| {
             let client = connect(&cluster, number % 3);

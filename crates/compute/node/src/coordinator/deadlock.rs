@@ -33,13 +33,15 @@ impl Intention {
     }
 }
 
-/// What a waiter must do to end a cycle. The first two are how PostgreSQL reorders a lock's queue.
+/// What a waiter must do to end a cycle. `GoAhead` and `GiveWay` are how PostgreSQL reorders a lock's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Remedy {
     /// It only queues behind a closer, which is itself still waiting with this ticket.
     GoAhead(Ticket),
     /// It is such a closer, and lets go of what it has got so far.
     GiveWay,
+    /// It waits for a lazy increment that has no lock, and goes past it.
+    PassBooking,
     Fail,
 }
 
@@ -57,7 +59,7 @@ pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, Tran
         let mut seen = BTreeSet::new();
         while let Some(blocker) = unvisited.pop() {
             if blocker != wait.blocker && seen.insert(blocker) {
-                waits.push(Wait { blocker, behind: None, ..wait });
+                waits.push(Wait { blocker, behind: None, is_for_booking: false, ..wait });
                 unvisited.extend(&companions[&blocker]);
             }
         }
@@ -71,7 +73,11 @@ fn remedy(cycle: &[Wait], intentions: &BTreeMap<TransactionId, Intention>) -> (u
         let pair = intentions.get(&cycle[place].blocker).zip(intentions.get(&cycle[place].waiter));
         pair.is_some_and(|(blocker, waiter)| blocker.may_give_way_to(waiter))
     };
-    if let Some(place) = places().find(|&it| cycle[it].behind == Some(cycle[next(it)].ticket)) {
+    if let Some(place) = places().find(|&it| cycle[it].is_for_booking) {
+        (place, Remedy::PassBooking)
+    } else if let Some(place) =
+        places().find(|&it| cycle[it].behind == Some(cycle[next(it)].ticket))
+    {
         (place, Remedy::GoAhead(cycle[next(place)].ticket))
     } else if let Some(place) = places().find(may_pass) {
         (next(place), Remedy::GiveWay)
@@ -140,6 +146,7 @@ mod tests {
             blocker: id(blocker),
             age,
             behind: None,
+            is_for_booking: false,
         };
         edges.iter().map(wait).collect()
     }

@@ -70,7 +70,7 @@ impl Numbers {
         if !matches!(call, SequenceCall::GiveBack(..)) {
             let is_draw = matches!(call, SequenceCall::Draw(_) | SequenceCall::DrawLast(_));
             let is_ranked = !ranked.rows.is_empty() && dispensed.values.count > 0;
-            let rank = is_ranked.then(|| self.ranks.draw(&ranked.rows, shard.now));
+            let rank = is_ranked.then(|| self.ranks.draw(&ranked.rows, ranked.is_heard, shard.now));
             let draw = |Draw { sequence, most }| {
                 (sequence, self.dispenser.serve(sequence, SequenceCall::Draw(most), shard.now))
             };
@@ -88,7 +88,7 @@ impl Numbers {
         rank: u64,
         commit: Option<(Incarnation, RankedCommit)>,
     ) {
-        self.ranks.arrive(rank, commit);
+        self.ranks.arrive(rank, commit, shard.now);
         self.stamp_due_ranks(shard);
     }
 

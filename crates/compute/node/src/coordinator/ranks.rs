@@ -8,6 +8,8 @@
 //! its rows has come for its stamp, has stepped aside, or is overdue. Holds point only backwards, and a transaction steps aside before
 //! it waits for a lock. So no hold is part of a deadlock.
 //!
+//! A rank that is *heard* can't run again, and its client may be slow. So it is overdue only once a commit has been held for that long.
+//!
 //! Rows are known only by their tags. Two that share one are ordered as one row, which is more than is needed.
 
 use std::collections::VecDeque;
@@ -17,6 +19,9 @@ use smallvec::SmallVec;
 use tidepool_base::{Moment, mark, planted};
 
 use crate::transactions::ranking::{Rank, RowTag};
+
+/// It bounds how many drawers are kept.
+const LIMITS_PER_HEARD_RANK: u32 = 25;
 
 /// `T` is what a commit asks for.
 pub struct Ranks<T> {
@@ -28,6 +33,8 @@ pub struct Ranks<T> {
     first: u64,
     /// Those that have passed, each after its predecessors.
     due: VecDeque<T>,
+    /// Since when each commit has been held, oldest first. It is kept once a rank has been heard.
+    holds: Option<VecDeque<(Moment, u64)>>,
 }
 
 /// The numbers of a row's ranks, or zero.
@@ -39,6 +46,7 @@ struct Newest {
 
 struct Drawer<T> {
     since: Moment,
+    is_heard: bool,
     /// How many of those straight before it have yet to pass.
     predecessors: u32,
     successors: SmallVec<[u64; 2]>,
@@ -54,13 +62,22 @@ enum Stage<T> {
 
 impl<T> Default for Ranks<T> {
     fn default() -> Ranks<T> {
-        Ranks { rows: Vec::new(), drawers: VecDeque::new(), first: 1, due: VecDeque::new() }
+        Ranks {
+            rows: Vec::new(),
+            drawers: VecDeque::new(),
+            first: 1,
+            due: VecDeque::new(),
+            holds: None,
+        }
     }
 }
 
 impl<T> Ranks<T> {
     /// Returns the number of the new rank.
-    pub fn draw(&mut self, rows: &[RowTag], now: Moment) -> u64 {
+    pub fn draw(&mut self, rows: &[RowTag], is_heard: bool, now: Moment) -> u64 {
+        if is_heard {
+            self.holds.get_or_insert_default();
+        }
         self.rows.resize(RowTag::COUNT, Newest::default());
         let (number, mut predecessors) = (self.first + self.drawers.len() as u64, 0);
         for row in rows {
@@ -71,16 +88,17 @@ impl<T> Ranks<T> {
             }
         }
         let (successors, stage) = (SmallVec::new(), Stage::Running);
-        self.drawers.push_back(Drawer { since: now, predecessors, successors, stage });
+        self.drawers.push_back(Drawer { since: now, is_heard, predecessors, successors, stage });
         number
     }
 
     /// A commit has come, or with `None` its transaction steps aside. This replaces whatever is held for the rank.
-    pub fn arrive(&mut self, number: u64, commit: Option<T>) {
+    pub fn arrive(&mut self, number: u64, commit: Option<T>, now: Moment) {
         match self.unpassed(number) {
             Some(drawer) if drawer.predecessors > 0 => {
                 mark!(ranked_commit_is_held, commit.is_some());
                 drawer.stage = Stage::Held(commit.map(Box::new));
+                self.holds.iter_mut().for_each(|holds| holds.push_back((now, number)));
             }
             Some(_) => {
                 self.due.extend(commit);
@@ -92,9 +110,21 @@ impl<T> Ranks<T> {
 
     /// Stops waiting for those that drew longer ago.
     pub fn give_up_after(&mut self, limit: Duration, now: Moment) {
-        while self.drawers.front().is_some_and(|it| now - it.since > limit) {
+        let limit_of =
+            |it: &Drawer<T>| if it.is_heard { limit * LIMITS_PER_HEARD_RANK } else { limit };
+        while self.drawers.front().is_some_and(|it| now - it.since > limit_of(it)) {
             mark!(rank_is_overdue);
             self.pass(self.first);
+        }
+        let is_overdue = |hold: &mut (Moment, u64)| now - hold.0 > limit;
+        while let Some((_, number)) = self.holds.as_mut().and_then(|it| it.pop_front_if(is_overdue))
+        {
+            if let Some(Drawer { stage: Stage::Held(commit), .. }) = self.unpassed(number) {
+                mark!(hold_is_overdue);
+                let commit = commit.take();
+                self.due.extend(commit.map(|it| *it));
+                self.pass(number);
+            }
         }
     }
 
@@ -159,11 +189,14 @@ mod tests {
     fn draw(ranks: &mut Ranks<u64>, rows: &[i64], millis: u64) -> Rank {
         let tag = |&row| RowTag::of(&RowKey { tree: TreeId(2000), key: Key::of_integer(row) });
         let rows: SmallVec<_> = rows.iter().map(tag).collect();
-        Rank { number: ranks.draw(&rows, Moment::ZERO + Duration::from_millis(millis)), rows }
+        Rank {
+            number: ranks.draw(&rows, false, Moment::ZERO + Duration::from_millis(millis)),
+            rows,
+        }
     }
 
     fn commit(ranks: &mut Ranks<u64>, rank: &Rank) -> Vec<u64> {
-        ranks.arrive(rank.number, Some(rank.number));
+        ranks.arrive(rank.number, Some(rank.number), Moment::ZERO);
         Vec::from_iter(std::iter::from_fn(|| ranks.take_due()))
     }
 
@@ -182,12 +215,26 @@ mod tests {
     fn one_that_steps_aside_lets_no_one_past_its_predecessor_and_is_refused_once_overtaken() {
         let ranks = &mut Ranks::default();
         let [first, second, third] = [(); 3].map(|()| draw(ranks, &[1], 0));
-        ranks.arrive(second.number, None);
+        ranks.arrive(second.number, None, Moment::ZERO);
         assert_eq!(commit(ranks, &third), []);
         assert_eq!(commit(ranks, &first), [1, 3]);
         assert!(ranks.stamp(&first) && ranks.stamp(&first) && ranks.stamp(&third));
         assert_eq!(commit(ranks, &second), [2]);
         assert!(!ranks.stamp(&second) && !ranks.stamp(&first));
+    }
+
+    #[test]
+    fn a_heard_rank_is_overdue_only_when_a_commit_has_been_held_for_long() {
+        let (ranks, at) =
+            (&mut Ranks::default(), |millis| Moment::ZERO + Duration::from_millis(millis));
+        let rows = draw(&mut Ranks::default(), &[1], 0).rows;
+        let [_, quick] = [(); 2].map(|()| ranks.draw(&rows, true, at(0)));
+        ranks.give_up_after(Duration::from_millis(20), at(100));
+        ranks.arrive(quick, Some(quick), at(100));
+        ranks.give_up_after(Duration::from_millis(20), at(115));
+        assert_eq!(ranks.take_due(), None);
+        ranks.give_up_after(Duration::from_millis(20), at(125));
+        assert_eq!(ranks.take_due(), Some(quick));
     }
 
     #[test]

@@ -121,6 +121,10 @@ impl Rounds {
                     let admit = TableLockMessage::Admit { closer: blocker.number, ticket, waiter };
                     shard.send(blocker.node, Message::TableLock(admit));
                 }
+                Remedy::PassBooking => shard.send(
+                    waiter.node,
+                    Message::PassBooking { transaction: waiter.number, ticket, blocker },
+                ),
                 Remedy::GiveWay | Remedy::Fail => {
                     let (transaction, gives_way) = (waiter.number, remedy == Remedy::GiveWay);
                     shard.send(waiter.node, Message::Victim { transaction, ticket, gives_way });

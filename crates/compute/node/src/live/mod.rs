@@ -122,6 +122,9 @@ impl LiveShard {
             Message::Victim { transaction, ticket, gives_way } => {
                 transactions.with(transaction, |it| it.handle_victim(shard, ticket, gives_way))
             }
+            Message::PassBooking { transaction, ticket, blocker } => {
+                transactions.with(transaction, |it| it.pass_booking(shard, ticket, blocker))
+            }
             Message::Prompt => {}
             Message::Replay(entries) => recovery.replay.take_on(entries),
             Message::HandedOver { nominee, ticket, patron, location, has_sharers } => {

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use tidepool_base::{Incarnation, TransactionId, planted};
-use tidepool_cache::{Action, Answer, Awaits, Location, Locks, Outcome, State, Ticket, Want};
-use tidepool_protocol::{EngineError, Premise, RowKey};
+use tidepool_base::{Incarnation, TransactionId, mark, planted};
+use tidepool_cache::{Action, Answer, Awaits, Location, Locks, Outcome, State, Ticket, Turn, Want};
+use tidepool_protocol::{EngineError, LockMode, Premise, RowKey};
 
 use crate::recovery::prepared::{PLEDGING_NUMBER, Pledging};
 use crate::services::Services;
@@ -44,7 +44,14 @@ impl Relock {
     fn ask(&mut self, shard: &mut Services, transaction: &mut Transaction) {
         let mut grants = Vec::with_capacity(transaction.held.len());
         for (row, held) in transaction.held.iter() {
-            grants.extend(held.grants().map(|grant| (row.clone(), held.location, grant)));
+            grants
+                .extend(held.grants().map(|grant| (row.clone(), held.location, grant, Turn::Pass)));
+            if let Some((increment, place)) = held.open_booking().cloned() {
+                mark!(booking_meets_eviction);
+                let grant =
+                    (LockMode::NoKeyUpdate, Premise::Allows { increment, is_exclusive: true });
+                grants.push((row.clone(), held.location, grant, Turn::Restore(place)));
+            }
         }
         // One page's locks then arrive together.
         grants.sort_by(|left, right| left.0.cmp(&right.0));
@@ -53,13 +60,14 @@ impl Relock {
         // Its successor may have come back first.
         let (state, needed) =
             if gives { (State::InHand, State::Open) } else { (State::Open, State::InHand) };
-        for (row, location, (mode, premise)) in grants {
+        for (row, location, (mode, premise), turn) in grants {
             let is_sole = matches!(premise, Premise::Allows { is_exclusive: true, .. });
             let want = Want {
                 is_bulk: true,
                 principal: transaction.role.principal(),
                 state: if is_sole { state } else { State::Open },
                 awaits: Awaits::All(needed),
+                turn,
                 ..Want::new(mode, premise)
             };
             let lock = Action::Lock { key: row.key.clone(), want, wait: false };
@@ -106,7 +114,7 @@ impl Relock {
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped) => {}
             (None, _) if planted!(relock_outlives_transaction) => {}
-            (Some(held), Outcome::Granted(_) | Outcome::Entered(_)) => {
+            (Some(held), Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Booked(_)) => {
                 held.location = location;
             }
             (Some(_), outcome) => {

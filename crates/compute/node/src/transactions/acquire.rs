@@ -15,10 +15,12 @@ use std::ops::Range;
 
 use tidepool_base::{Increment, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_cache::State as Standing;
-use tidepool_cache::{Action, Awaits, Interest, Location, Locks, Outcome, Ticket, Want};
+use tidepool_cache::{
+    Action, Awaits, Interest, Location, Locks, Outcome, Place, Ticket, Turn, Want,
+};
 use tidepool_protocol::{
-    Awaited, Commit, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply, RowKey,
-    TableLock, WaitPolicy,
+    Awaited, Booking, Commit, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply,
+    RowKey, TableLock, WaitPolicy,
 };
 
 use crate::services::Services;
@@ -26,6 +28,7 @@ use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::Link;
 use crate::transactions::leafwise::{ascends, last_leaf};
 use crate::transactions::overdue::Watch;
+use crate::transactions::ranking::is_shared;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
@@ -68,6 +71,8 @@ pub struct Item {
     is_turned_away: bool,
     /// Whether its owner's answer was not what its premise expects.
     is_disproved: bool,
+    /// If its last grant was [`Outcome::Booked`].
+    booked: Option<Place>,
     state: State,
 }
 
@@ -88,10 +93,16 @@ impl Item {
             behind: None,
             is_turned_away: false,
             is_disproved: false,
+            booked: None,
             gap: None,
             is_mark: false,
             state: State::Unasked,
         }
+    }
+
+    pub fn in_turn(mut self, turn: Turn, is_ranked: bool) -> Item {
+        (self.want.turn, self.want.is_ranked) = (turn, is_ranked);
+        self
     }
 
     /// Whether it is for an insert that a free key would let in, if that was last written at `changed`.
@@ -362,18 +373,24 @@ impl Acquisition {
     }
 
     pub fn is_waiting_with(&self, ticket: Ticket) -> bool {
-        let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
-        item.is_some_and(|item| matches!(item.state, State::Asked { .. }))
+        self.row_asked_with(ticket).is_some()
+    }
+
+    pub fn row_asked_with(&self, ticket: Ticket) -> Option<&RowKey> {
+        let item = self.items.get(index_of(self.first, ticket)?)?;
+        matches!(item.state, State::Asked { .. }).then_some(&item.row)
     }
 
     fn ask(&mut self, shard: &mut Services, asker: &Transaction, index: usize, waits: bool) {
         let is_last = index + 1 == self.items.len();
         let item = &mut self.items[index];
         if matches!(item.state, State::Unasked) {
-            item.state = State::Asked { waits };
+            // Its owner lets it wait for bookings, though not for holders.
+            let may_wait = waits || item.want.turn == Turn::Take && is_shared(&item.want.premise);
+            item.state = State::Asked { waits: may_wait };
             self.began.get_or_insert(shard.stamps.guess());
             self.outstanding += 1;
-            if waits {
+            if may_wait {
                 self.waiting_since = Some(shard.now);
                 self.queued_since.get_or_insert(shard.now);
             }
@@ -464,6 +481,20 @@ impl Acquisition {
                     lock,
                 );
             }
+        }
+    }
+
+    /// For shares that a draw must wait for. Whoever is in their way may be waiting for these bookings, in order to commit.
+    fn close_bookings(&self, shard: &mut Services, id: TransactionId) {
+        for Item { row, .. } in self.items.iter().filter(|it| it.want.turn == Turn::Pass) {
+            mark!(drawer_waits_for_its_shares);
+            shard.cache.submit(
+                id,
+                Ticket::NONE,
+                row.tree,
+                None,
+                Action::CloseBooking { key: row.key.clone() },
+            );
         }
     }
 
@@ -559,13 +590,18 @@ impl Transaction {
 
     pub fn start_acquire(&mut self, shard: &mut Services, locks: Vec<KeyLock>, policy: WaitPolicy) {
         let item = |(row, mode, mut premise)| {
+            let mut turn = Turn::Ordinary;
             match &mut premise {
+                Premise::Lazy { increment, may_have_turn } => {
+                    turn = Turn::Lazy { may_have_turn: *may_have_turn };
+                    premise = Premise::Allows { increment: increment.clone(), is_exclusive: true };
+                }
                 Premise::Successor { after, .. } => *after = self.chains.forecasters(),
                 Premise::Late => premise = Premise::AbsentSince(self.began),
                 _ => {}
             }
-            let mut item = Item::new(row, mode, premise, false);
-            item.want.is_ranked = self.ranking.covers(&item.want.premise);
+            let is_ranked = self.ranking.covers(&premise) && !self.is_rank_heard;
+            let mut item = Item::new(row, mode, premise, false).in_turn(turn, is_ranked);
             item.want.could_rank = self.was_sent_to_chain && shard.chained_rows.has(&item.row);
             item
         };
@@ -680,6 +716,7 @@ impl Transaction {
             (Outcome::Released, _) => item.is_disproved,
             (outcome, _) => matches!(outcome, Outcome::Refused),
         };
+        item.booked = None;
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.premise {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
@@ -713,6 +750,10 @@ impl Transaction {
             Outcome::Entered(unstamped) => {
                 shard.hurry();
                 self.handover.enter(shard, self.id.number, (row.clone(), location), unstamped);
+                State::Granted { grant: ticket, location, fetched: None }
+            }
+            Outcome::Booked(place) => {
+                acquisition.items[index].booked = Some(place);
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
@@ -784,7 +825,8 @@ impl Transaction {
                 it.is_insert_after(Timestamp::ZERO) || matches!(it.want.premise, Premise::Any)
             };
             // Its next run would make locks of its reservations, and wait for those who share the rows and wait for it.
-            let shares_rows = self.handover.is_under_way() || self.held.has_deferred();
+            let shares_rows =
+                self.handover.is_under_way() || self.held.has_deferred() || self.held.has_booked();
             if acquisition.stop.is_none()
                 && !(self.held.is_empty() && acquisition.items.iter().all(is_insert))
                 && (premise.has_place
@@ -808,7 +850,7 @@ impl Transaction {
             _ => {}
         }
 
-        if busy.is_some() {
+        if busy.is_some() && !self.is_rank_heard {
             self.ranking.step_aside(shard);
         }
         self.cost.round_trips += u64::from(acquisition.first != Ticket::NONE);
@@ -820,7 +862,7 @@ impl Transaction {
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
                 let waits = is_alone
                     && acquisition.policy == WaitPolicy::Wait
-                    && !self.ranking.may_be_awaited();
+                    && (self.is_rank_heard || !self.ranking.may_be_awaited());
                 if end - done >= shard.config.least_rows_per_gap
                     && matches!(acquisition.purpose, Purpose::Lock)
                 {
@@ -830,6 +872,7 @@ impl Transaction {
             }
             (Some(busy), None) => {
                 acquisition.prepare_to_wait(busy);
+                acquisition.close_bookings(shard, self.id);
                 self.give_back(shard, &mut acquisition, busy);
                 acquisition.wave_size = WAVE_AFTER_WAIT;
                 acquisition.ask(shard, self, busy, true);
@@ -939,6 +982,7 @@ impl Transaction {
     pub fn drop_acquisition(&mut self, shard: &mut Services, failed: &Acquisition) {
         match &failed.purpose {
             Purpose::Commit(commit) => self.turn_down(shard, commit),
+            _ if self.is_rank_heard => {}
             _ => self.ranking.end(shard),
         }
     }
@@ -955,7 +999,14 @@ impl Transaction {
             return self.handle_claimed(shard, commit, items);
         }
         let first_grant = items.first().and_then(Item::grant);
+        let mut bookings = Vec::new();
         let keep = |item: Item| match item.state {
+            State::Granted { location, .. } if let Some(place) = item.booked => {
+                let Premise::Allows { increment, .. } = item.want.premise else { unreachable!() };
+                self.held.book(item.row.clone(), increment.clone(), place, location);
+                bookings.push(Booking { row: item.row, increment });
+                None
+            }
             State::Granted { location, fetched, .. } => {
                 if !matches!(item.want.premise, Premise::Peek) {
                     self.handover.note_grant(&item.want.premise);
@@ -974,6 +1025,7 @@ impl Transaction {
             }
             Purpose::Keep { .. } => self.reply(shard, Err(EngineError::DefinitionsChanged)),
             Purpose::Reserve => self.reply(shard, Ok(Reply::Reserved)),
+            _ if !bookings.is_empty() => self.reply(shard, Ok(Reply::Booked(rows, bookings))),
             _ => self.reply(shard, Ok(Reply::Locked(rows))),
         }
     }

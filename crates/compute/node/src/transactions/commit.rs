@@ -155,6 +155,9 @@ impl Committing {
 
 impl Transaction {
     pub fn start_commit(&mut self, shard: &mut Services, mut commit: Commit) {
+        let lacks_turn =
+            |it: &Write| matches!(it.claim, Premise::Held) && self.held.lacks_turn(&it.row);
+        assert!(!commit.writes.iter().any(lacks_turn), "a booking is no lock");
         self.phase = Phase::take_from(&mut commit);
         let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
         // Full stores take that too: a backup needs one more, to cover the last commits.
@@ -220,6 +223,7 @@ impl Transaction {
             && self.may_share_log(shard, &commit.writes);
         if has_claims
             && !shares_log
+            && !self.is_rank_heard
             && !self.phase.is_due()
             && is_brief
             && !commit.may_pass_on

@@ -1,9 +1,11 @@
 //! What a transaction's node knows of each lock that it holds: enough to take it again.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidepool_base::{Incarnation, planted};
-use tidepool_cache::{Location, Locks};
+use tidepool_base::{Incarnation, Increment, planted};
+use tidepool_cache::{Location, Locks, Place};
 use tidepool_protocol::{LockMode, Premise, RowKey};
 
 #[derive(Default)]
@@ -11,6 +13,7 @@ pub struct HeldRows {
     rows: FxHashMap<RowKey, Held>,
     /// The owners at which someone has waited for one of them.
     awaited_at: SmallVec<[Incarnation; 2]>,
+    has_booked: bool,
 }
 
 impl HeldRows {
@@ -58,6 +61,27 @@ impl HeldRows {
         let held = self.rows.entry(row).or_insert(Held::at(location));
         held.add(mode, premise, location);
         held
+    }
+
+    pub fn book(
+        &mut self,
+        row: RowKey,
+        increment: Arc<Increment>,
+        place: Place,
+        location: Location,
+    ) {
+        self.has_booked = true;
+        let held = self.rows.entry(row).or_insert(Held::at(location));
+        (held.location, held.booking) = (location, Some(Box::new((increment, place))));
+    }
+
+    /// Whether it has ever done that.
+    pub fn has_booked(&self) -> bool {
+        self.has_booked
+    }
+
+    pub fn lacks_turn(&self, row: &RowKey) -> bool {
+        self.has_booked && self.rows.get(row).is_some_and(|it| it.open_booking().is_some())
     }
 
     /// For a key that must be released at the end, and is never taken again.
@@ -124,11 +148,12 @@ pub struct Held {
 
     /// Each is a [`Premise::Allows`].
     reservations: Vec<Premise>,
+    booking: Option<Box<(Arc<Increment>, Place)>>,
 }
 
 impl Held {
     fn at(location: Location) -> Held {
-        Held { location, is_taken: false, modes: 0, reservations: Vec::new() }
+        Held { location, is_taken: false, modes: 0, reservations: Vec::new(), booking: None }
     }
 
     fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {
@@ -157,7 +182,13 @@ impl Held {
         self.modes &= (2 << kept as u8) - 1;
         if !kept.writes() {
             self.reservations.clear();
+            self.booking = None;
         }
+    }
+
+    /// Unless it has had its turn.
+    pub fn open_booking(&self) -> Option<&(Arc<Increment>, Place)> {
+        self.booking.as_deref().filter(|_| !self.grants().any(|(mode, _)| mode.writes()))
     }
 
     pub fn grants(&self) -> impl Iterator<Item = (LockMode, Premise)> {

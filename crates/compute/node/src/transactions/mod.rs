@@ -31,6 +31,7 @@ pub(crate) mod stamping;
 pub(crate) mod surviving;
 pub(crate) mod table_locks;
 pub(crate) mod tickets;
+pub(crate) mod turns;
 pub(crate) mod two_phase;
 pub(crate) mod waiving;
 
@@ -142,6 +143,8 @@ pub struct Transaction {
     early_stamp: stamping::EarlyStamp,
     early_draw: drawing::EarlyDraw,
     ranking: ranking::Ranking,
+    /// Its rank is for lazy increments. Its client may hear the id, so it can't run again.
+    is_rank_heard: bool,
     /// It has been told [`Reply::Unranked`].
     was_sent_to_chain: bool,
     drawn: Option<drawn_keys::DrawnValue>,
@@ -177,6 +180,7 @@ impl Transaction {
             early_stamp: Default::default(),
             early_draw: Default::default(),
             ranking: Default::default(),
+            is_rank_heard: false,
             was_sent_to_chain: false,
             drawn: None,
             phase: Default::default(),
@@ -322,6 +326,7 @@ impl Transaction {
                 self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))
             }
             Request::Acquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Wait),
+            Request::TakeTurns { locks, draw } => self.start_turns(shard, locks, draw),
             Request::TryAcquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Fail),
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)
@@ -529,7 +534,7 @@ impl Transaction {
         self.handover.release_successors(shard, self.id.number);
         self.early_draw.waste(shard);
         // A trace on its pages would cost others their early timestamps, and so their ranks too.
-        let locks = if self.ranking.is_active() { Locks::Unheard } else { Locks::All };
+        let locks = if self.has_unheard_rank() { Locks::Unheard } else { Locks::All };
         self.ranking.end(shard);
         self.forget_drawn_value(shard);
         (self.early_stamp, self.chains) = Default::default();

@@ -572,7 +572,14 @@ impl Transactions {
             |it: &&Transaction| matches!(it.work, Work::Parked(_)) || it.awaits_turn_to_commit();
         self.iter().filter(waits).filter_map(|it| {
             let blocker = it.handover.predecessor()?;
-            Some(Wait { waiter: it.id, ticket: Ticket::NONE, blocker, age: u32::MAX, behind: None })
+            Some(Wait {
+                waiter: it.id,
+                ticket: Ticket::NONE,
+                blocker,
+                age: u32::MAX,
+                behind: None,
+                is_for_booking: false,
+            })
         })
     }
 

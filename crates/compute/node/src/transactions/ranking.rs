@@ -7,6 +7,9 @@
 //! **Invariant.** A transaction that has drawn under shared rows commits only with a timestamp that the coordinator has given its
 //! *rank* (`coordinator/ranks.rs`), in the epoch of that draw. Others' commits are held for it, so it steps aside before it waits for a lock.
 //! It has shown its client nothing, so if it loses its rank it runs again.
+//!
+//! The rank of lazy increments (`turns.rs`) is *heard*: that transaction stays open to its client, and fails if it loses the rank.
+//! So it steps aside only when it must, and asks for no early timestamp, which might have to be replaced.
 
 use std::hash::{BuildHasher, BuildHasherDefault};
 
@@ -56,6 +59,7 @@ pub struct RankedDraw {
     pub rows: RowTags,
     /// See [`Request::Rank`].
     pub later: Vec<Draw>,
+    pub is_heard: bool,
 }
 
 /// To the coordinator.
@@ -207,11 +211,11 @@ impl ChainedRows {
     }
 }
 
-fn is_shared(premise: &Premise) -> bool {
+pub fn is_shared(premise: &Premise) -> bool {
     matches!(premise, Premise::Allows { is_exclusive: false, .. })
 }
 
-fn shared_rows(locks: &[KeyLock]) -> RowTags {
+pub fn shared_rows(locks: &[KeyLock]) -> RowTags {
     let shared = locks.iter().filter(|(.., premise)| is_shared(premise));
     let named = if planted!(sql_rank_names_one_row) { 1 } else { usize::MAX };
     shared.take(named).map(|(row, ..)| RowTag::of(row)).collect()
@@ -225,8 +229,12 @@ pub fn step_aside(shard: &mut Services, rank: u64) {
 }
 
 impl Transaction {
+    pub fn has_unheard_rank(&self) -> bool {
+        self.ranking.is_active() && !self.is_rank_heard
+    }
+
     pub fn announce_rank(&mut self, shard: &mut Services, early: Option<Draw>, later: Vec<Draw>) {
-        if self.chains.is_involved() || self.role.principal().is_some() {
+        if self.chains.is_involved() || self.is_rank_heard || self.role.principal().is_some() {
             return self.reply(shard, Ok(Reply::Refused));
         }
         self.ranking = Ranking::Announced { early, later };
@@ -236,6 +244,14 @@ impl Transaction {
     /// Comes before each request, and says whether that may start.
     pub fn admit_in_rank(&mut self, shard: &mut Services, request: &Request) -> bool {
         match (&mut self.ranking, request) {
+            (Ranking::Sharing(_), Request::Commit(_)) if self.is_rank_heard => {
+                self.ranking.end(shard)
+            }
+            (Ranking::Sharing(_) | Ranking::Ranked { .. }, _) if self.is_rank_heard => {}
+            (Ranking::Lost, _) if self.is_rank_heard => {
+                self.lose_rank(shard);
+                return false;
+            }
             (Ranking::None, _)
             | (
                 Ranking::Forgone,
@@ -255,7 +271,11 @@ impl Transaction {
                 Request::Acquire(locks) | Request::TryAcquire(locks),
             ) => {
                 let early = *early;
-                let draw = RankedDraw { rows: shared_rows(locks), later: std::mem::take(later) };
+                let draw = RankedDraw {
+                    rows: shared_rows(locks),
+                    later: std::mem::take(later),
+                    is_heard: false,
+                };
                 if let Some(early) = early {
                     self.early_draw.ask(shard, &mut self.tickets, early, draw.clone());
                 }
@@ -308,6 +328,9 @@ impl Transaction {
 
     pub fn lose_rank(&mut self, shard: &mut Services) {
         shard.metrics.lost_ranks += 1;
-        self.fail(shard, EngineError::Cascade);
+        self.fail(
+            shard,
+            if self.is_rank_heard { EngineError::LostTurn } else { EngineError::Cascade },
+        );
     }
 }

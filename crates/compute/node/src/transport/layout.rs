@@ -241,14 +241,16 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         incumbent_at,
         state,
         awaits,
+        turn,
         interest,
         outwaits_ended,
         most_bytes,
         is_ahead,
     } = want;
     let usual = Want::new(mode, Premise::Any);
-    let (line, rest) = ((state, awaits, interest), (principal, writer, incumbent_at, most_bytes));
-    let has_line = line != (usual.state, usual.awaits, usual.interest);
+    let (line, rest) =
+        ((state, awaits, turn, interest), (principal, writer, incumbent_at, most_bytes));
+    let has_line = line != (usual.state, usual.awaits, usual.turn, usual.interest);
     let has_rest = rest != (usual.principal, usual.writer, usual.incumbent_at, usual.most_bytes);
     put!(
         bytes,
@@ -443,9 +445,9 @@ impl<'a> Reader<'a> {
             head.flags()?;
         let [has_line, has_rest] = head.flags()?;
         let usual = Want::new(mode, Premise::Any);
-        let (state, awaits, interest) = match has_line {
+        let (state, awaits, turn, interest) = match has_line {
             true => self.rare()?,
-            false => (usual.state, usual.awaits, usual.interest),
+            false => (usual.state, usual.awaits, usual.turn, usual.interest),
         };
         let (principal, writer, incumbent_at, most_bytes) = match has_rest {
             true => self.rare()?,
@@ -464,6 +466,7 @@ impl<'a> Reader<'a> {
             incumbent_at,
             state,
             awaits,
+            turn,
             interest,
             outwaits_ended,
             most_bytes,

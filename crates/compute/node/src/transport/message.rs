@@ -66,6 +66,12 @@ pub enum Message {
         /// It need only begin its [`Intention`] again.
         gives_way: bool,
     },
+    /// This wait is part of a deadlock, which ends if it passes the blocker's booking.
+    PassBooking {
+        transaction: u64,
+        ticket: Ticket,
+        blocker: TransactionId,
+    },
 
     /// A node's first message in an epoch, so that no shard ever gets a message from an epoch that it
     /// doesn't know.

@@ -23,6 +23,7 @@ mod hollow;
 mod intents;
 mod late_installs;
 mod lazy_replay;
+mod lazy_turns;
 mod leafwise;
 mod leases;
 mod listing;

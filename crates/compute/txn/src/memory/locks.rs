@@ -180,6 +180,10 @@ impl Database {
             Premise::Allows { ref increment, is_exclusive } => {
                 self.reserve(id, row, increment, is_exclusive).map(|()| None)
             }
+            // Every increment has its turn at once here.
+            Premise::Lazy { ref increment, .. } => {
+                self.reserve(id, row, increment, true).map(|()| None)
+            }
             _ => unreachable!("only a commit claims {premise:?}"),
         }
     }

@@ -179,6 +179,7 @@ impl Transaction {
         };
         Box::pin(self.request(Request::Unfollow)).await?;
         self.release(next_savepoint);
-        self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await
+        self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await?;
+        self.take_overdue_turns().await
     }
 }

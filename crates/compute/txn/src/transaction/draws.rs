@@ -19,6 +19,8 @@ use smallvec::SmallVec;
 use tidepool_base::{Shortcut, Timestamp, TreeId, mark};
 
 use super::ranking::{Ranking, RankingHabit};
+use super::settling::Sequel;
+use super::turns::SharingHabit;
 use super::{Result, Source, Transaction};
 use crate::{Dispensed, Draw, Generation, Reply, Request, SequenceCall, Values};
 
@@ -52,6 +54,7 @@ pub struct DrawingHabit {
     after_locks: Cell<Option<(u32, TreeId)>>,
     streaks: RefCell<SmallVec<[Streaks; 2]>>,
     pub(super) ranking: RankingHabit,
+    pub(super) sharing: SharingHabit,
 }
 
 /// How many values of one sequence have lately been drawn in a row.
@@ -260,6 +263,8 @@ impl Transaction {
             && self.share_for_draw(&habit.ranking, draw).await?
         {
             // Its premises are settled.
+        } else if self.state().draws_under_bookings() {
+            Box::pin(self.lock_premises(Sequel::Unknown)).await?;
         } else if self.state().leave_inserts_behind() || !self.state().attempt.premises.has_rows() {
             self.state().attempt.draws.note_draw_after_locks(sequence);
         } else {
@@ -268,7 +273,8 @@ impl Transaction {
             }
             self.observe(Source::Rows).await?;
         }
-        let is_ranked = self.state().attempt.premises.ranking != Ranking::None;
+        let is_ranked = self.have_turns_to_draw(draw).await?
+            || self.state().attempt.premises.ranking != Ranking::None;
         let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast() && !is_ranked;
         self.state().attempt.premises.chain.note_draw(is_last);
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
@@ -278,7 +284,11 @@ impl Transaction {
         match values.count {
             0 if is_ranked => state.stop_watching(),
             0 => {}
-            _ => state.note_drawn(draw, habit),
+            _ => {
+                state.note_drawn(draw, habit);
+                let has_increments = state.escrow.is_lazy() && state.escrow.has_reserved();
+                state.turns.note_drawn(sequence, has_increments);
+            }
         }
         let draws = &mut state.attempt.draws;
         draws.count -= u32::from(values.count == 0);

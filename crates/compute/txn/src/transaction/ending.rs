@@ -43,6 +43,9 @@ impl Transaction {
         if self.state().has_taken {
             Box::pin(self.own_up_to_taken_rows()).await;
         }
+        if let Err(error) = self.have_turns_to_commit().await {
+            return Box::pin(self.conclude(Err(error), true)).await;
+        }
         let leaves_locks = self.state().leaves_locks();
         self.send_commit(self.take_commit(), leaves_locks).await
     }

@@ -21,7 +21,7 @@ use super::buffer::Slot;
 use super::ranking::Ranking;
 use super::second_guess::Suspects;
 use super::settling::Sequel;
-use super::{Result, Shared, Transaction};
+use super::{Doubt, Result, Shared, State, Transaction};
 use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise};
 
 /// What SQL is about to learn from.
@@ -41,6 +41,13 @@ pub enum Source {
     Outside,
     /// Anything from here on, the waits themselves included. So no premise is added after this.
     Anything,
+}
+
+impl Source {
+    /// Rows are learnt by requests, which take the turns themselves.
+    fn needs_turns(self) -> bool {
+        matches!(self, Source::Clock | Source::Outside | Source::Anything)
+    }
 }
 
 /// What must come before a source is observed.
@@ -65,6 +72,8 @@ pub struct Gate {
     /// If the last run was sent back from a wait (`waits.rs`): how many keys it had touched by then.
     pub(super) sent_back_after: Cell<Option<usize>>,
     pub(super) suspects: RefCell<Suspects>,
+    /// While this lasts, lazy increments take their turns at once (`turns.rs`).
+    pub(super) booking_doubt: Doubt,
     /// The last that it has admitted.
     transaction: RefCell<Weak<Shared>>,
     reliance: Option<Box<dyn Fn() -> Reliance>>,
@@ -101,10 +110,10 @@ impl Gate {
         }
     }
 
-    /// [`Transaction::make_final`], for a connection that may have none.
+    /// [`Transaction::make_final`], for a connection that may have none. Its lazy increments stay so: their client may hear of them.
     pub async fn make_final(&self, transaction: Option<&Transaction>) -> Result<Verified> {
         if let Some(transaction) = transaction {
-            transaction.make_final().await?;
+            transaction.finish_attempt().await?;
         }
         self.can_rerun.set(false);
         Ok(Verified(()))
@@ -115,6 +124,17 @@ impl Transaction {
     /// The way in.
     #[inline]
     pub async fn observe(&self, source: Source) -> Result<()> {
+        self.settle_for(source).await?;
+        if source.needs_turns() { self.have_turns().await } else { Ok(()) }
+    }
+
+    /// Verifies all premises, and makes no more in this attempt. SQL learns nothing by that.
+    pub async fn stop_assuming(&self) -> Result<()> {
+        self.settle_for(Source::Anything).await
+    }
+
+    #[inline]
+    async fn settle_for(&self, source: Source) -> Result<()> {
         if source != Source::Rows
             && (source != Source::Definitions || self.has_guess_outlived_schema())
         {
@@ -124,7 +144,7 @@ impl Transaction {
             Prerequisite::None => drop(self.usable_state()?),
             Prerequisite::Locks => Box::pin(self.lock_premises(Sequel::Read)).await?,
             Prerequisite::Verification => Box::pin(self.verify()).await?,
-            Prerequisite::Rerun => return Err(self.fail(EngineError::Rerun)),
+            Prerequisite::Rerun => return Err(self.fail_to_wait()),
         }
         self.state().attempt.waits.note_source(source);
         if source == Source::Anything {
@@ -137,20 +157,32 @@ impl Transaction {
     /// go with the attempt.
     #[inline]
     pub fn observe_now(&self, source: Source) {
-        if !matches!(self.prerequisite(source), Prerequisite::None) {
+        if !matches!(self.prerequisite(source), Prerequisite::None)
+            || source.needs_turns() && self.state().turns.note_need()
+        {
             mark!(observation_cannot_wait);
-            self.fail(EngineError::Rerun);
+            self.fail_to_wait();
         }
         self.state().attempt.waits.note_source(source);
     }
 
+    fn fail_to_wait(&self) -> EngineError {
+        self.state().note_missed_turns();
+        self.fail(EngineError::Rerun)
+    }
+
     /// The way out: it comes before anything that a rollback would not undo, and before any output is sent.
     pub async fn make_final(&self) -> Result<Verified> {
+        let verified = self.finish_attempt().await?;
+        self.have_turns().await.map(|()| verified)
+    }
+
+    async fn finish_attempt(&self) -> Result<Verified> {
         self.settle_guess().await?;
         self.discard_draws();
         self.state().end_foresight();
         if self.is_in_attempt() {
-            self.observe(Source::Anything).await?;
+            self.stop_assuming().await?;
             self.close_gate();
         }
         if self.state().attempt.inheritance.is_heir() {
@@ -174,8 +206,8 @@ impl Transaction {
     /// Call this when the time of one of the client's statements is taken.
     pub fn start_statement(&self) {
         self.end_streaks();
-        let attempt = &mut self.state().attempt;
-        attempt.premises.set_statement_early(attempt.is_unverified());
+        let State { attempt, turns, .. } = &mut *self.state();
+        attempt.premises.set_statement_early(attempt.is_unverified() || turns.are_lacking());
     }
 
     fn is_in_attempt(&self) -> bool {
@@ -251,7 +283,7 @@ impl Transaction {
     }
 
     /// Takes the locks that the premises about rows stand for, in the order of their statements, with one request.
-    async fn lock_premises(&self, sequel: Sequel) -> Result<()> {
+    pub(super) async fn lock_premises(&self, sequel: Sequel) -> Result<()> {
         if !self.usable_state()?.attempt.premises.has_rows() || self.lock_assumed(sequel).await? {
             return Ok(());
         }
@@ -296,6 +328,7 @@ impl Transaction {
                 && state.attempt.may_keep_locks()
                 && (has_place || state.attempt.inheritance.is_heir())
                 && !has_deferred
+                && !state.turns.has_ever_booked()
                 && !state.attempt.premises.has_rows();
             state.attempt.premises.set_keeps_locks(keeps_locks);
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));

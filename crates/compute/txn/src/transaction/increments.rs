@@ -20,6 +20,8 @@ pub enum Increments {
     Committing,
     /// Also those of open transactions.
     Deferred,
+    /// The same, but each takes its turn on the row before its transaction can tell (`turns.rs`).
+    Lazy,
 }
 
 #[derive(Default)]
@@ -40,6 +42,10 @@ impl Escrow {
     /// `is_declared` says that the statement's table has `increments = deferred`.
     pub fn defers(&self, is_declared: bool) -> bool {
         is_declared || self.setting == Increments::Deferred
+    }
+
+    pub fn is_lazy(&self) -> bool {
+        self.setting == Increments::Lazy
     }
 
     /// Whether others may have its rows before its commit is durable.
@@ -143,9 +149,18 @@ impl Transaction {
         increment.edits.iter().for_each(|edit| edit.append_to(&mut edits));
         mark!(last_increment_shares_its_row, is_last && !is_deferred);
         let is_exclusive = !is_deferred && !is_last;
-        let reserve = Request::Reserve { row: row.clone(), increment, is_exclusive };
+        let is_lazy = !is_deferred
+            && (is_exclusive || self.state().turns.are_lacking())
+            && self.state().may_book();
+        let reserve = if is_lazy {
+            self.observe(Source::Rows).await?;
+            let premise = self.state().turns.premise(increment.into(), true);
+            Request::Acquire(vec![(row.clone(), LockMode::NoKeyUpdate, premise)])
+        } else {
+            Request::Reserve { row: row.clone(), increment, is_exclusive }
+        };
         match Box::pin(self.request(reserve)).await? {
-            Reply::Reserved => {
+            Reply::Reserved | Reply::Locked(_) => {
                 let mut state = self.state();
                 state.escrow.note_reserved();
                 state.write(position, Change::Edit(edits)).map(|()| true)

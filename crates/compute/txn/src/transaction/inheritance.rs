@@ -87,7 +87,8 @@ impl Transaction {
         let shared = self.state().shared_rows();
         let has_forecast = {
             let state = &mut *self.state();
-            if !state.attempt.premises.keeps_locks() || state.ended {
+            if !state.attempt.premises.keeps_locks() || state.ended || state.turns.has_ever_booked()
+            {
                 return false;
             }
             let State { isolation, escrow, allowance, awaited, attempt, buffer, snapshot, .. } =

@@ -362,7 +362,15 @@ impl Transaction {
         if self.has_spilled() {
             Box::pin(self.wait_for_batches_with(&rows)).await?;
         }
-        let answers = match self.request(Request::Lock { rows, mode, wait }).await? {
+        let lacks_turns = self.state().turns.are_lacking();
+        let reply = match lacks_turns {
+            false => self.request(Request::Lock { rows, mode, wait }).await?,
+            true => match Box::pin(self.lock_without_turns(rows, mode, wait)).await? {
+                Some(reply) => reply,
+                None => return Ok(Grant::All),
+            },
+        };
+        let answers = match reply {
             Reply::Locked(answers) => answers,
             Reply::Refused if wait == WaitPolicy::UnlessTaken || positions.len() == 1 => {
                 return Ok(Grant::NotAll);

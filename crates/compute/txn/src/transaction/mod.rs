@@ -37,6 +37,7 @@ mod second_guess;
 mod settling;
 mod spill;
 mod table_locks;
+mod turns;
 mod two_phase;
 mod uses;
 mod view;
@@ -111,6 +112,7 @@ struct Shared {
 struct State {
     isolation: Isolation,
     escrow: Escrow,
+    turns: turns::Turns,
     attempt: Attempt,
     buffer: Buffer,
     savepoints: Savepoints,

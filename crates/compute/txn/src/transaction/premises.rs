@@ -50,7 +50,11 @@ impl Premises {
 
     /// Whether it has gone ahead of a lock that can't be checked afterwards, as an insert's can.
     pub fn is_ahead_of_locks(&self) -> bool {
-        self.has_increment && self.has_rows() || self.is_ahead_of_commits()
+        self.has_increments() || self.is_ahead_of_commits()
+    }
+
+    pub fn has_increments(&self) -> bool {
+        self.has_increment && self.has_rows()
     }
 
     pub fn add(&mut self, buffer: &mut Buffer, position: usize, premise: Premise) {

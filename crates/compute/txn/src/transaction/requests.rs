@@ -13,6 +13,8 @@ fn may_go_ahead(request: &Request) -> bool {
     match request {
         // These carry them.
         Request::Acquire(_) | Request::TryAcquire(_) | Request::Commit(_) => true,
+        // Those statements came before them.
+        Request::TakeTurns { .. } => true,
         // Their answers are only hints.
         Request::Glance(_) | Request::Glimpse(_) => true,
         // `draws.rs` keeps these in order, and the premise about the schema covers the last.
@@ -60,7 +62,8 @@ impl Transaction {
     }
 
     pub(super) fn request_raw(&self, request: Request) -> Asking<'_> {
-        if self.outruns_guess(&request)
+        if self.outruns_turns(&request)
+            || self.outruns_guess(&request)
             || self.outruns_snapshot(&request)
             || self.outruns_premises(&request)
             || self.is_rehearsing()
@@ -68,6 +71,10 @@ impl Transaction {
             return Asking::Delayed(Box::pin(self.prepare_and_submit(request)));
         }
         self.submit(request).unwrap_or_else(Asking::Failed)
+    }
+
+    fn outruns_turns(&self, request: &Request) -> bool {
+        self.state().turns.are_needed_for(request)
     }
 
     fn outruns_guess(&self, request: &Request) -> bool {
@@ -79,6 +86,9 @@ impl Transaction {
     }
 
     async fn prepare_and_submit(&self, request: Request) -> Result<Reply> {
+        if self.outruns_turns(&request) {
+            Box::pin(self.take_turns(&[])).await?;
+        }
         if self.outruns_guess(&request) {
             self.settle_guess().await?;
         }
@@ -134,6 +144,7 @@ impl Transaction {
                 | Request::Reserve { .. }
                 | Request::Acquire(_)
                 | Request::TryAcquire(_)
+                | Request::TakeTurns { .. }
                 | Request::LeaveChains
                 | Request::TableLock { .. }
                 | Request::Commit(_)
@@ -154,6 +165,7 @@ impl Transaction {
 
     fn take_in(&self, reply: Result<Reply>, may_wait: bool) -> Result<Reply> {
         let interrupt = &self.0.interrupt;
+        let reply = reply.map(|reply| self.state().turns.note_reply(reply));
         if may_wait {
             interrupt.toggle_lock_wait();
             self.after_possible_wait(reply.as_ref().ok());
@@ -167,9 +179,14 @@ impl Transaction {
         }
         reply.map_err(|error| match error {
             EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
-            EngineError::Recovery | EngineError::NotServing(_) | EngineError::Cascade => {
-                self.fail(error)
+            // Locks in the order of its statements might have made no cycle.
+            EngineError::Deadlock if self.state().may_be_in_lazy_cycle() => {
+                EngineError::ConcurrentUpdate
             }
+            EngineError::Recovery
+            | EngineError::NotServing(_)
+            | EngineError::Cascade
+            | EngineError::LostTurn => self.fail(error),
             _ => error,
         })
     }

@@ -16,7 +16,8 @@ impl Transaction {
 
     /// Whether increments of the row are likely to meet. `is_declared` is as for [`Self::increment`].
     pub fn is_contended(&self, row: &RowKey, is_declared: bool) -> bool {
-        self.state().escrow.defers(is_declared) || self.0.engine.is_crowded(row)
+        let escrow = &self.state().escrow;
+        escrow.defers(is_declared) || escrow.is_lazy() || self.0.engine.is_crowded(row)
     }
 
     /// For an upsert whose increment was refused. It does not mind if the row that it waited for has been replaced.

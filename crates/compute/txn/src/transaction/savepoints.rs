@@ -130,6 +130,7 @@ impl Transaction {
                 spill,
                 savepoints,
                 older_moves,
+                turns,
                 // Premises have been verified or dropped by now, and views end with their statements.
                 attempt: _,
                 views: _,
@@ -164,6 +165,7 @@ impl Transaction {
             }
             buffer.events.undo(step);
             unlocked.extend(positions.into_iter().filter_map(|it| buffer.undo(it, step)));
+            turns.forget_undone(buffer);
             while let Some((_, position, before)) = savepoints.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = buffer.slot(position);
                 // A write from before the savepoint may have had its lock only after it.

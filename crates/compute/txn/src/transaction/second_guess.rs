@@ -89,6 +89,7 @@ impl State {
             && self.attempt.midway.is_none()
             && !self.attempt.staging.is_staged()
             && self.savepoints.is_empty()
+            && !self.turns.are_lacking()
             && !self.awaited.has_any_in(row.tree)
             && self.buffer.find(row).is_none_or(|slot| slot.is_blank())
     }

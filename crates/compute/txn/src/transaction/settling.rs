@@ -54,7 +54,7 @@ impl Transaction {
         let (positions, needs) = self.state().needs(sequel);
         // A reservation has no mode.
         let mode_of = |(_, mode, premise): &KeyLock| {
-            (!matches!(premise, Premise::Allows { .. })).then_some(*mode)
+            (!matches!(premise, Premise::Allows { .. } | Premise::Lazy { .. })).then_some(*mode)
         };
         let modes: SmallVec<[_; 8]> = needs.iter().map(mode_of).collect();
 
@@ -180,6 +180,9 @@ impl State {
         let shares = matches!(sequel, Sequel::RankedDraw | Sequel::Rollback);
         let follows = self.may_follow() && sequel != Sequel::Unknown && !shares;
         let reserves = sequel != Sequel::Read && !follows;
+        let may_book =
+            sequel == Sequel::Unknown && self.attempt.premises.has_increments() && self.may_book();
+        let mut is_first = true;
         let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };
         let is_successor = follows
             && !wanted.is_empty()
@@ -198,9 +201,18 @@ impl State {
                 Some(Premise::Present) => {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
                 }
+                Some(Premise::Allows { increment, .. }) if may_book && is_exclusive => {
+                    self.turns.premise(increment.clone(), std::mem::take(&mut is_first))
+                }
                 Some(Premise::Allows { increment, .. }) if reserves || !is_exclusive => {
                     match is_exclusive && self.attempt.increment_habits.expects_read(slot.row.tree)
                     {
+                        true if self.may_follow()
+                            && !shares
+                            && self.may_follow_on(position, LockMode::NoKeyUpdate) =>
+                        {
+                            Premise::successor(None, false)
+                        }
                         true => Premise::Incumbent,
                         false => Premise::Allows { increment: increment.clone(), is_exclusive },
                     }

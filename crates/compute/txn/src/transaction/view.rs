@@ -526,6 +526,7 @@ impl View {
         if let Some(rewritten) = self.rewritten(row) {
             return self.transaction.usable_state().map(|_| Some(rewritten));
         }
+        let mode = if self.has_added_since(row) { mode.min(LockMode::NoKeyUpdate) } else { mode };
         if mode.writes() {
             self.approach(std::slice::from_ref(row)).await?;
         }
@@ -563,6 +564,12 @@ impl View {
             return Ok(Some(Locked { row: seen, changed: false, ..locked }));
         }
         Err(EngineError::ConcurrentUpdate)
+    }
+
+    fn has_added_since(&self, row: &RowKey) -> bool {
+        let (step, state) = (self.step(), self.transaction.state());
+        let slot = state.escrow.has_reserved().then(|| state.buffer.find(row)).flatten();
+        slot.is_some_and(|it| it.is_increment() && it.newest().is_some_and(|it| it.0 >= step))
     }
 
     fn rewritten(&self, row: &RowKey) -> Option<Locked> {

@@ -79,6 +79,7 @@ impl Waits {
             | Request::DiscardDraw
             | Request::Rank { .. }
             | Request::LeaveChains
+            | Request::TakeTurns { .. }
             | Request::TableLock { .. }
             | Request::Commit(_) => false,
             _ => true,
@@ -183,7 +184,7 @@ impl State {
         positions.iter().zip(needs.split_last()?.1).position(|(&position, (.., asked))| {
             let assumed = &self.buffer.slots()[position].premise;
             matches!(assumed, Some(Premise::Allows { increment, .. }) if !increment.guards.is_empty())
-                && !matches!(asked, Premise::Allows { .. })
+                && !matches!(asked, Premise::Allows { .. } | Premise::Lazy { .. })
         })
     }
 }
@@ -253,7 +254,12 @@ impl Transaction {
     }
 
     pub(super) fn before_possible_wait(&self, request: &Request) {
-        let joins_crowd = matches!(request, Request::Acquire(needs) if self.joins_crowd(needs));
+        let joins_crowd = match request {
+            Request::Acquire(needs) => self.joins_crowd(needs),
+            // That wait is an earlier statement's.
+            Request::TakeTurns { .. } => true,
+            _ => false,
+        };
         let waits = &mut self.state().attempt.waits;
         (waits.joins_crowd, waits.schema_version) = (joins_crowd, self.0.engine.schema_version());
     }

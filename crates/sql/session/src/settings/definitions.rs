@@ -128,7 +128,11 @@ static ALL: &[Definition] = &[
     setting("tcp_keepalives_interval", "10", Integer(0, i32::MAX as i64)),
     setting(AUDIT_CONSTANTS, "off", Switch),
     setting(CONFINE_CODE, "off", Switch),
-    setting("tidepool.increments", "committing", Choice(&["locked", "committing", "deferred"])),
+    setting(
+        "tidepool.increments",
+        "committing",
+        Choice(&["locked", "committing", "deferred", "lazy"]),
+    ),
     setting(RETIRE_AFTER_COMMIT, "off", Switch),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
     setting("tidepool.transaction_memory", "16MB", Kilobytes),

@@ -352,6 +352,7 @@ impl Settings {
         self.increments = match self.get("tidepool.increments") {
             "locked" => Increments::Locked,
             "deferred" => Increments::Deferred,
+            "lazy" => Increments::Lazy,
             _ => Increments::Committing,
         };
         self.statement_timeout = self.timeout("statement_timeout");

@@ -112,6 +112,8 @@ impl Client {
         self.connection = Some(Connection::open(&self.world, self.process, protocol).await?);
         let increments = if self.workload.declares_increments() {
             "committing"
+        } else if self.workload.increments == "lazy" && self.random.percent(10) {
+            self.random.pick(&["committing", "locked"])
         } else {
             self.workload.increments
         };
@@ -239,6 +241,10 @@ impl Client {
             _ if is_recovery && self.must_survive => false,
             state if self.expected.contains(&state) => true,
             "" | "08007" | "57P01" | "57P03" => is_upset,
+            "40001" | "40P01" if self.workload.increments == "lazy" => {
+                self.world.with(|world| world.count("failures beside lazy increments", 1));
+                true
+            }
             "40001" => is_upset || self.workload.has_migrations || is_too_old && is_forgetful,
             "40P01" => self.workload.has_migrations,
             "53100" => is_upset && self.world.with(|world| world.history.lacks_space(now)),

@@ -15,6 +15,9 @@ pub struct History {
     pub holds: BTreeMap<i64, Vec<(i64, Time)>>,
     /// The transfers that draw their id after they have updated so many of their accounts.
     pub late_draws: BTreeMap<i64, usize>,
+    /// What transfers have read after they had updated their first account.
+    pub observations: BTreeMap<i64, Observation>,
+    pub pauses: Vec<Pause>,
     /// By advisory lock.
     pub leaders: BTreeMap<i64, Leader>,
     pub sightings: Vec<Sighting>,
@@ -24,6 +27,23 @@ pub struct History {
     pub audits: Vec<BTreeMap<&'static str, Rows>>,
     /// Of when each answer came, for showing that a seed replays.
     pub fingerprint: FxHasher,
+}
+
+/// Of one account, without the transfer's own change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Observation {
+    Points(i64),
+    /// How many have it as their first.
+    Transfers(i64),
+}
+
+/// A transfer has heard that it has updated an account, and sends nothing for a while.
+#[derive(Debug)]
+pub struct Pause {
+    pub request: i64,
+    pub account: i64,
+    pub from: Time,
+    pub until: Time,
 }
 
 /// A client that was told that its session has an advisory lock, and has heard nothing since.

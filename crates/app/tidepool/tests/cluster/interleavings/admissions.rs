@@ -148,6 +148,20 @@ impl Difference<'_> {
                 waiter_has(&["ATTACH"]) && defines && ours.says("ERROR 40P01"),
             ),
             (
+                "an increment is answered at once",
+                self.increments == "lazy"
+                    && (theirs.waits() && !ours.waits() || theirs.says("ERROR 55P03"))
+                    && self.asks(&INCREMENTING)
+                    && self.others_have(&INCREMENTING),
+            ),
+            (
+                "A deadlock between rows gets 40001 in place of 40P01",
+                self.increments == "lazy"
+                    && theirs.waits()
+                    && ours.says("ERROR 40001")
+                    && self.waiter.is_some(),
+            ),
+            (
                 "So an UPDATE no longer blocks another",
                 self.increments == "deferred"
                     && theirs.waits()
@@ -157,6 +171,12 @@ impl Difference<'_> {
         ];
         admissions.into_iter().find(|it| it.1).map(|it| it.0)
     }
+}
+
+/// Whether a request may be waiting for its turn at a later statement than in PostgreSQL, and so hold more.
+pub fn may_be_past_booking(sent: &[Sent; 3], waiter: usize) -> bool {
+    let increments = |sql: &str| INCREMENTING.iter().any(|part| sql.contains(part));
+    increments(&sent[waiter].last) && (0..3).any(|it| it != waiter && increments(&sent[it].all))
 }
 
 /// The words by which the known issues admit that a row may be free now, though PostgreSQL would have it locked.

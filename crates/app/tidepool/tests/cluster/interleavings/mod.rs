@@ -23,6 +23,8 @@ use crate::start;
 use crate::switches::unusual_clusters;
 
 const STEPS: usize = 40;
+/// From here on, increments are lazy.
+const FIRST_LAZY_SCHEDULE: u64 = 1 << 32;
 /// The client that only probes.
 const PROBER: usize = 3;
 
@@ -166,6 +168,7 @@ fn play(
     let (random, name) = (&mut SmallRng::seed_from_u64(seed), format!("s{seed}"));
     let schema = format!("CREATE SCHEMA {name}; {}", grammar.draw_schema(random));
     let increments = match seed % 6 {
+        _ if seed >= FIRST_LAZY_SCHEDULE => "lazy",
         0 | 3 => "locked",
         1 if grammar == Grammar::Wide => "deferred",
         _ => "committing",
@@ -238,7 +241,11 @@ fn play(
                 Reaction::Waits(_) => waiter = Some(client),
             }
         }
-        if grammar == Grammar::Wide {
+        if increments == "lazy"
+            && waiter.is_some_and(|it| admissions::may_be_past_booking(&sent, it))
+        {
+            return Ok(step);
+        } else if grammar == Grammar::Wide {
             let locks = compare_locks([&mut theirs, &mut ours], random, &sent, waiter);
             locks.map_err(|difference| format!("{story}\n{PROBER}> {difference}"))?;
         }
@@ -246,10 +253,10 @@ fn play(
     Ok(STEPS)
 }
 
-fn play_all(grammar: Grammar, usual_count: u64) {
+fn play_all(grammar: Grammar, offset: u64, usual_count: u64) {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let (first, count) =
-        (number("TIDEPOOL_FIRST_SCHEDULE", 0), number("TIDEPOOL_SCHEDULES", usual_count));
+        (offset + number("TIDEPOOL_FIRST_SCHEDULE", 0), number("TIDEPOOL_SCHEDULES", usual_count));
     let cluster = start(&format!("--nodes {}", grammar.nodes()));
     let played = play_some(grammar, first, count, &Postgres::start(), &cluster);
     assert!(played > 0.5, "most schedules ended early");
@@ -282,12 +289,17 @@ fn play_some(
 
 #[test]
 fn random_schedules_come_out_as_on_postgres() {
-    play_all(Grammar::Basic, 90);
+    play_all(Grammar::Basic, 0, 90);
 }
 
 #[test]
 fn random_schedules_hold_the_locks_that_postgres_does() {
-    play_all(Grammar::Wide, 60);
+    play_all(Grammar::Wide, 0, 60);
+}
+
+#[test]
+fn random_schedules_with_lazy_increments_differ_only_as_the_manual_says() {
+    play_all(Grammar::Wide, FIRST_LAZY_SCHEDULE, 60);
 }
 
 #[test]

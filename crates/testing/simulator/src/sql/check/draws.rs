@@ -36,7 +36,7 @@ pub fn check_order_on_rows(history: &History, tables: &Tables, logs: &Logs) -> V
 }
 
 /// The requests of the transfers, but for those that have spilled.
-fn in_order_of_commits(history: &History, ids: &BTreeMap<i64, i64>, logs: &Logs) -> Vec<i64> {
+pub fn in_order_of_commits(history: &History, ids: &BTreeMap<i64, i64>, logs: &Logs) -> Vec<i64> {
     let requests = BTreeMap::from_iter(ids.iter().map(|(&it, &id)| (Key::of_integer(id), it)));
     let mut commits: BTreeMap<Timestamp, i64> = BTreeMap::new();
     let durable = logs.logs.values().flat_map(|log| &log.entries[..log.durable_end as usize]);

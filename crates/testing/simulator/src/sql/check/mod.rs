@@ -3,6 +3,7 @@
 mod draws;
 mod ledger;
 mod queue;
+mod turns;
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,10 @@ pub fn check(history: &History, logs: &crate::history::History, shape: &Shape) -
     ledger.check_sequences()?;
     if workload.cache == 1 && workload.increments != "deferred" {
         draws::check_order_on_rows(history, tables, logs)?;
+    }
+    if workload.increments == "lazy" {
+        turns::check_observations(history, tables, logs, workload)?;
+        turns::check_pauses(history)?;
     }
     queue::check_none_passed_over(history)
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod cards;
 mod hatches;
+mod lazy;
 mod locks;
 mod migrations;
 mod read_back;
@@ -20,6 +21,7 @@ use crate::random::{Mix, Random};
 pub enum Job {
     Ping,
     Transfer(Style),
+    LazyTransfer,
     Deliver,
     Report(Report),
     HoldRow,
@@ -96,7 +98,7 @@ impl Job {
     pub fn name(self) -> &'static str {
         match self {
             Job::Ping => "jobs: pings",
-            Job::Transfer(_) => "jobs: transfers",
+            Job::Transfer(_) | Job::LazyTransfer => "jobs: transfers",
             Job::Deliver => "jobs: deliveries",
             Job::Report(_) | Job::CheckCards => "jobs: reports",
             Job::HoldRow
@@ -134,6 +136,8 @@ pub struct Workload {
     /// Of the sequences. With 1 their values are in order.
     pub cache: usize,
     pub increments: &'static str,
+    /// Of the lazy transfers, how many read.
+    pub looking_percent: u32,
     pub fee_percent: u32,
     pub message_percent: u32,
     pub impatient_percent: u32,
@@ -168,6 +172,7 @@ impl Workload {
                 "locked",
                 "deferred",
             ]),
+            looking_percent: 0,
             fee_percent: random.pick(&[0, 30, 100]),
             message_percent: random.pick(&[0, 30, 100]),
             impatient_percent: random.pick(&[0, 0, 5, 20]),
@@ -217,6 +222,21 @@ impl Workload {
         }
     }
 
+    pub fn with_turns(self, random: &mut Random) -> Workload {
+        let mut jobs = vec![Job::LazyTransfer; 6];
+        jobs.extend((0..random.below(4)).map(|_| random.pick(&Job::LEDGER)));
+        jobs.extend(self.has_migrations.then(|| random.pick(&Job::MIGRATIONS)));
+        Workload {
+            jobs: Mix::of_all(random, &jobs),
+            accounts: self.accounts.min(12),
+            increments: "lazy",
+            looking_percent: random.pick(&[0, 2, 30, 100]),
+            message_percent: random.pick(&[0, 0, 0, 30]),
+            prepared_percent: self.prepared_percent.min(10),
+            ..self
+        }
+    }
+
     pub fn with_batches(self, random: &mut Random) -> Workload {
         let mut jobs =
             vec![Job::Batch, Job::Batch, Job::CheckShelves, Job::WatchGauge, Job::TouchStock];
@@ -252,6 +272,7 @@ impl Client {
         match job {
             Job::Ping => self.ping().await,
             Job::Transfer(style) => self.transfer(style).await,
+            Job::LazyTransfer => self.transfer_lazily().await,
             Job::Deliver => self.deliver().await,
             Job::Report(report) => self.report(report).await,
             Job::HoldRow => self.hold_row().await,

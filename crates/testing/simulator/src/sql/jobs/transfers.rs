@@ -104,14 +104,15 @@ impl Client {
     /// Now and then with no memory, so that the transaction spills its locks and writes as intents.
     async fn begin(&mut self) -> Result {
         self.query("begin").await?;
-        if self.random.percent(15) {
+        // The checks of turns need each transfer in one record.
+        if self.random.percent(15) && self.workload.increments != "lazy" {
             self.query("set local tidepool.transaction_memory = 0").await?;
         }
         Ok(())
     }
 
     /// In the order of their accounts, so that transfers never deadlock.
-    fn draw_legs(&mut self) -> Vec<Leg> {
+    pub(super) fn draw_legs(&mut self) -> Vec<Leg> {
         let collector = self.workload.accounts as i64;
         let first = self.up_to(self.workload.accounts - 2);
         let second = first + self.up_to((collector - 1 - first) as usize);

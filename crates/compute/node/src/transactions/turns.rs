@@ -1,0 +1,45 @@
+//! Taking the turns of lazy increments (`compute/cache/src/bookings.rs`).
+//!
+//! A turn is an ordinary lock or reservation that passes its row's bookings. The transaction's SQL side says when it is needed,
+//! and in which form (`compute/txn/src/transaction/turns.rs`).
+
+use tidepool_base::{TransactionId, planted};
+use tidepool_cache::{Action, Ticket, Turn};
+use tidepool_protocol::{Draw, KeyLock, WaitPolicy};
+
+use crate::services::Services;
+use crate::transactions::Transaction;
+use crate::transactions::acquire::{Item, Purpose};
+use crate::transactions::ranking::{RankedDraw, Ranking, is_shared, shared_rows};
+
+impl Transaction {
+    pub fn start_turns(&mut self, shard: &mut Services, locks: Vec<KeyLock>, draw: Option<Draw>) {
+        if let Some(draw) = draw {
+            assert!(!matches!(self.ranking, Ranking::Ranked { .. }), "it has one rank at most");
+            let ranked =
+                RankedDraw { rows: shared_rows(&locks), later: Vec::new(), is_heard: true };
+            if !planted!(sql_lazy_draw_has_no_rank) {
+                (self.ranking, self.is_rank_heard) = (Ranking::Sharing(ranked.clone()), true);
+            }
+            if !self.chains.is_involved() {
+                self.early_draw.ask(shard, &mut self.tickets, draw, ranked);
+            }
+        } else if !locks.iter().all(|(.., premise)| is_shared(premise)) {
+            // It may have to wait for later drawers to commit.
+            self.ranking.step_aside(shard);
+        }
+        let turn = if draw.is_some() { Turn::Pass } else { Turn::Take };
+        let item = |(row, mode, premise)| {
+            Item::new(row, mode, premise, false).in_turn(turn, draw.is_some())
+        };
+        self.acquire(shard, Purpose::Lock, locks.into_iter().map(item).collect(), WaitPolicy::Wait);
+    }
+
+    /// For a wait that is part of a deadlock. Only its own shard knows which row it is for.
+    pub fn pass_booking(&mut self, shard: &mut Services, waiting: Ticket, blocker: TransactionId) {
+        if let Some(row) = self.work.acquisition().and_then(|it| it.row_asked_with(waiting)) {
+            let reorder = Action::Reorder { key: row.key.clone(), waiting, blocker };
+            shard.cache.submit(self.id, Ticket::NONE, row.tree, None, reorder);
+        }
+    }
+}

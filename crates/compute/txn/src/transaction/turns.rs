@@ -1,0 +1,352 @@
+//! Lazy increments: when a transaction takes its turn on the rows that it has only booked.
+//!
+//! A booking is a premise that the client has heard of. If it holds when the turn is taken, the transaction is as one that ran
+//! the increment at that moment. If not, it fails with [`EngineError::LostTurn`].
+//!
+//! **Invariant.** A transaction that lacks a turn has learnt nothing since that increment, except what its own locks keep true: that
+//! a key is free, or a parent there. It takes all its turns together, in the order of their statements.
+//!
+//! | Before it | It needs each row |
+//! |---|---|
+//! | commits | shared with other commits |
+//! | draws its one ordered value | shared with other drawers, who commit in the order of their draws (`ranking.rs`) |
+//! | does anything else | to itself |
+//!
+//! As at the gate, the last is the default, and [`may_go_without_turns`] lists the exceptions.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidepool_base::{Edit, Increment, TreeId, mark, planted};
+
+use super::buffer::Buffer;
+use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
+use super::{Result, State, Transaction};
+use crate::{
+    Booking, Draw, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey,
+    TableLockMode, WaitPolicy,
+};
+
+const TRUST_NEEDED: i16 = 2;
+const TRUST_LIMIT: i16 = 256;
+const COST_OF_DETOUR: i16 = 64;
+/// For how many increments a connection stays away from bookings, after one has come too late for its turns.
+const INCREMENTS_AFTER_MISS: u8 = 32;
+
+/// By sequence: whether transactions have lately needed no more than their commit after a draw. One that wants a shared row
+/// to itself after all must let later drawers go first, and then fails.
+#[derive(Debug, Default)]
+pub(super) struct SharingHabit(RefCell<BTreeMap<TreeId, i16>>);
+
+impl SharingHabit {
+    fn trusts(&self, sequence: TreeId) -> bool {
+        self.0.borrow().get(&sequence).is_some_and(|trust| *trust >= TRUST_NEEDED)
+    }
+
+    fn add_trust(&self, sequence: TreeId, more: i16) {
+        let all = &mut *self.0.borrow_mut();
+        // Those of dropped sequences go some day.
+        if all.len() >= MOST_SEQUENCES_KNOWN && !all.contains_key(&sequence) {
+            all.pop_first();
+        }
+        let trust = all.entry(sequence).or_default();
+        *trust = (*trust + more).clamp(-TRUST_LIMIT, TRUST_LIMIT);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Share {
+    None,
+    ForDraw,
+    /// It outlives a commit that is turned down.
+    ForCommit,
+}
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// The rows that it does not have to itself, in the order of their statements.
+    booked: Vec<(Booking, Share)>,
+    has_ever_booked: bool,
+    /// It has drawn under rows that it shares.
+    has_rank: bool,
+    /// It has needed them where it could not wait, so its second run takes them first.
+    are_overdue: bool,
+    habit: Option<Rc<DrawingHabit>>,
+    /// The sequence of its last draw, until it does anything that needs its rows to itself.
+    watched: Option<TreeId>,
+}
+
+impl Turns {
+    pub fn are_lacking(&self) -> bool {
+        !self.booked.is_empty()
+    }
+
+    pub fn has_ever_booked(&self) -> bool {
+        self.has_ever_booked
+    }
+
+    /// Takes the bookings out of a reply.
+    #[inline]
+    pub fn note_reply(&mut self, reply: Reply) -> Reply {
+        let Reply::Booked(rows, bookings) = reply else { return reply };
+        mark!(increment_is_booked);
+        self.has_ever_booked = true;
+        self.booked.extend(bookings.into_iter().map(|it| (it, Share::None)));
+        Reply::Locked(rows)
+    }
+
+    /// The premise of a lazy increment. To have its turn at once, it must not be ahead of an earlier one.
+    pub fn premise(&self, increment: Arc<Increment>, is_first: bool) -> Premise {
+        let may_have_turn = is_first && self.booked.iter().all(|it| it.1 != Share::None);
+        Premise::Lazy { increment, may_have_turn }
+    }
+
+    /// Comes after a rollback to a savepoint.
+    pub fn forget_undone(&mut self, buffer: &Buffer) {
+        self.booked.retain(|(it, _)| buffer.find(&it.row).is_some_and(|it| it.newest().is_some()));
+    }
+
+    fn has(&self, share: Share) -> bool {
+        self.booked.iter().any(|it| it.1 == share)
+    }
+
+    #[inline]
+    fn end_watch(&mut self, trust: i16) {
+        if let Some(sequence) = self.watched.take() {
+            self.habit.iter().for_each(|habit| habit.sharing.add_trust(sequence, trust));
+        }
+    }
+
+    /// For a transaction that needs its rows to itself. Says whether any is lacking.
+    #[inline]
+    pub fn note_need(&mut self) -> bool {
+        self.end_watch(-COST_OF_DETOUR);
+        self.are_lacking()
+    }
+
+    #[inline]
+    pub fn are_needed_for(&mut self, request: &Request) -> bool {
+        (self.are_lacking() || self.watched.is_some())
+            && !may_go_without_turns(request)
+            && self.note_need()
+    }
+
+    /// For a draw that has brought values.
+    pub fn note_drawn(&mut self, sequence: TreeId, has_increments: bool) {
+        self.has_rank |= self.has(Share::ForDraw);
+        self.watched = has_increments.then_some(sequence);
+    }
+
+    fn reservations(&self, is_exclusive: bool) -> Vec<KeyLock> {
+        let reservation = |(booking, share): &(Booking, Share)| {
+            // A share has reserved the amount already.
+            let increment =
+                if *share == Share::None { booking.increment.clone() } else { Arc::default() };
+            let premise = Premise::Allows { increment, is_exclusive };
+            (booking.row.clone(), LockMode::NoKeyUpdate, premise)
+        };
+        self.booked.iter().map(reservation).collect()
+    }
+}
+
+fn may_go_without_turns(request: &Request) -> bool {
+    match request {
+        // If a premise is refused, its statement runs again and looks at the row.
+        Request::Acquire(needs) | Request::TryAcquire(needs) => {
+            needs.iter().all(|(.., premise)| {
+                matches!(
+                    premise,
+                    Premise::Lazy { .. }
+                        | Premise::Allows { is_exclusive: false, .. }
+                        | Premise::FetchUnlessTaken
+                        | Premise::Late
+                        | Premise::Present
+                )
+            })
+        }
+        Request::Reserve { is_exclusive, .. } => !is_exclusive,
+        // An insert that meets a row asks again with its turns.
+        Request::Lock { wait, .. } => *wait == WaitPolicy::UnlessTaken,
+        // These have taken what they need.
+        Request::TakeTurns { .. } | Request::Sequence(..) | Request::Commit(_) => true,
+        // Their answers are only hints.
+        Request::Glance(_) | Request::Glimpse(_) => true,
+        // These tell it nothing.
+        Request::TableLock { mode: TableLockMode::Shared, .. }
+        | Request::Leave(_)
+        | Request::Unlock(_)
+        | Request::Weaken(_)
+        | Request::KeepMarks(_)
+        | Request::LeaveChains
+        | Request::Unfollow
+        | Request::Accompany(_)
+        | Request::DrawEarly(_)
+        | Request::DiscardDraw => true,
+        _ => planted!(sql_read_takes_no_turn),
+    }
+}
+
+impl State {
+    /// Whether an increment that the client is about to hear of may be only booked.
+    pub(super) fn may_book(&self) -> bool {
+        self.escrow.is_lazy()
+            && !self.attempt.staging.is_staged()
+            && !self.attempt.inheritance.is_heir()
+            && self.attempt.gate.as_ref().is_none_or(|gate| gate.booking_doubt.fade() == 0)
+    }
+
+    /// Whether its assumed increments had better be booked for a draw than locked. One that has answered its client can't rank otherwise.
+    pub(super) fn draws_under_bookings(&self) -> bool {
+        let attempt = &self.attempt;
+        self.escrow.is_lazy() && attempt.midway.is_some() && attempt.premises.has_increments()
+    }
+
+    pub(super) fn may_be_in_lazy_cycle(&self) -> bool {
+        self.turns.has_ever_booked || self.escrow.is_lazy() && !self.buffer.slots().is_empty()
+    }
+
+    /// For an attempt that fails because it can't wait for its locks.
+    pub(super) fn note_missed_turns(&mut self) {
+        self.turns.are_overdue = true;
+        self.attempt.gate.iter().for_each(|gate| gate.booking_doubt.set(INCREMENTS_AFTER_MISS));
+    }
+
+    /// Judges a booking by the row that its turn has brought.
+    fn record_turn(&mut self, booking: &Booking, locked: LockedRow) -> bool {
+        let Increment { edits, guards } = &*booking.increment;
+        let sum = locked.row.as_ref().and_then(|row| Edit::apply_all(edits, row));
+        let position = self.buffer.position(&booking.row).expect("it has been added to");
+        sum.is_some_and(|sum| guards.iter().all(|it| it.holds(&sum)))
+            && self.record_lock(position, LockMode::NoKeyUpdate, locked)
+    }
+}
+
+impl Transaction {
+    /// For a transaction that has yet to draw. All that begin with one statement share `habit`.
+    pub fn share_turn_habit(&self, habit: &Rc<DrawingHabit>) {
+        self.state().turns.habit = Some(habit.clone());
+    }
+
+    /// Comes before anything that needs its rows to itself.
+    #[inline]
+    pub(super) async fn have_turns(&self) -> Result<()> {
+        if self.state().turns.note_need() { Box::pin(self.take_turns(&[])).await } else { Ok(()) }
+    }
+
+    /// Gets all its rows to itself. Those of them that are among `read` are locked and fetched.
+    pub(super) async fn take_turns(&self, read: &[RowKey]) -> Result<()> {
+        let mut locks = self.state().turns.reservations(true);
+        locks.iter_mut().filter(|it| read.contains(&it.0)).for_each(|it| it.2 = Premise::Fetch);
+        let answers = self.ask_for_turns(locks, None).await?;
+        mark!(turns_are_taken);
+        let booked = std::mem::take(&mut self.state().turns.booked);
+        for ((booking, _), locked) in booked.iter().zip(answers) {
+            if locked.is_some_and(|locked| !self.state().record_turn(booking, locked)) {
+                return Err(self.fail(EngineError::LostTurn));
+            }
+        }
+        Ok(())
+    }
+
+    /// [`Request::Lock`], for a transaction that lacks turns. There is no reply if those have brought all the rows.
+    pub(super) async fn lock_without_turns(
+        &self,
+        rows: Vec<RowKey>,
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<Option<Reply>> {
+        let mode_of = |row: &RowKey| self.lock_held(row);
+        if wait == WaitPolicy::UnlessTaken {
+            let reply = self.request(Request::Lock { rows: rows.clone(), mode, wait }).await?;
+            let is_free = |it: &Option<LockedRow>| it.as_ref().is_some_and(|it| it.row.is_none());
+            if matches!(&reply, Reply::Locked(found) if found.iter().all(is_free)) {
+                return Ok(Some(reply));
+            }
+            // Whoever has the turn may be about to delete the duplicate.
+            mark!(duplicate_takes_turns);
+            let fresh = rows.iter().filter(|it| !self.has_touched_key(it)).cloned().collect();
+            self.give_up(Vec::new(), fresh).await?;
+        }
+        let is_booked = |row: &RowKey| self.state().turns.booked.iter().any(|it| it.0.row == *row);
+        let are_all_booked = rows.iter().all(is_booked);
+        if self.state().turns.note_need() {
+            self.take_turns(if are_all_booked { &rows } else { &[] }).await?;
+        }
+        match are_all_booked && rows.iter().all(|row| mode_of(row) >= Some(mode)) {
+            true => Ok(None),
+            false => self.request(Request::Lock { rows, mode, wait }).await.map(Some),
+        }
+    }
+
+    /// For a second run.
+    pub(super) async fn take_overdue_turns(&self) -> Result<()> {
+        let are_overdue = std::mem::take(&mut self.state().turns.are_overdue);
+        if are_overdue { self.have_turns().await } else { Ok(()) }
+    }
+
+    /// Says whether the draw is to be ranked.
+    #[inline]
+    pub(super) async fn have_turns_to_draw(&self, draw: Draw) -> Result<bool> {
+        if !self.state().turns.note_need() {
+            return Ok(false);
+        }
+        Box::pin(self.take_turns_to_draw(draw)).await
+    }
+
+    async fn take_turns_to_draw(&self, draw: Draw) -> Result<bool> {
+        let (may_share, has_shared, has_unshared) = {
+            let turns = &self.state().turns;
+            let is_trusted =
+                turns.habit.as_ref().is_some_and(|it| it.sharing.trusts(draw.sequence));
+            let may_share = is_trusted && !turns.has_rank && !turns.has(Share::ForCommit);
+            (may_share, turns.has(Share::ForDraw), turns.has(Share::None))
+        };
+        if !may_share || has_shared && has_unshared {
+            return self.take_turns(&[]).await.map(|()| false);
+        } else if has_shared {
+            // Its last draw found the dispenser empty.
+            return Ok(true);
+        }
+        let locks = self.state().turns.reservations(false);
+        self.ask_for_turns(locks, Some(draw)).await?;
+        mark!(lazy_draw_is_ranked);
+        self.state().turns.booked.iter_mut().for_each(|(_, share)| *share = Share::ForDraw);
+        Ok(true)
+    }
+
+    #[inline]
+    pub(super) async fn have_turns_to_commit(&self) -> Result<()> {
+        self.state().turns.end_watch(1);
+        if self.state().turns.are_lacking() { Box::pin(self.share_turns()).await } else { Ok(()) }
+    }
+
+    async fn share_turns(&self) -> Result<()> {
+        // With no rank it could commit an earlier draw's value past those who share its rows.
+        if self.state().turns.has(Share::ForDraw) && !self.state().turns.has_rank {
+            return self.take_turns(&[]).await;
+        }
+        let locks = self.state().turns.reservations(false);
+        self.ask_for_turns(locks, None).await?;
+        for (_, share) in self.state().turns.booked.iter_mut().filter(|it| it.1 == Share::None) {
+            *share = Share::ForCommit;
+        }
+        Ok(())
+    }
+
+    async fn ask_for_turns(
+        &self,
+        locks: Vec<KeyLock>,
+        draw: Option<Draw>,
+    ) -> Result<Vec<Option<LockedRow>>> {
+        match self.request_raw(Request::TakeTurns { locks, draw }).await? {
+            Reply::Locked(answers) => Ok(answers),
+            Reply::Refused | Reply::Unranked => {
+                mark!(booking_is_broken);
+                Err(self.fail(EngineError::LostTurn))
+            }
+            reply => unreachable!("{reply:?} to turns"),
+        }
+    }
+}
