@@ -80,6 +80,7 @@ impl Recovery {
             self.relock = Relock::default();
             transactions.enter_era(shard);
         } else {
+            self.relock.enter_epoch();
             transactions.enter_epoch(shard, &joined);
         }
     }

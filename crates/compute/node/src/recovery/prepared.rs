@@ -2,6 +2,9 @@
 //!
 //! The replay has settled which records exist, and none comes or goes until the cluster opens. So one shard reads them all
 //! and pledges their locks. A standby does not: no one writes there but the first site, which has kept those locks itself.
+//!
+//! But a join makes the replay begin again, and while that runs, a record that has ended may be back in whole or in part.
+//! So a reading that meets a new epoch is thrown away.
 
 use std::collections::BTreeMap;
 
@@ -18,9 +21,19 @@ pub const PLEDGING_NUMBER: u64 = LAST_RESERVED_NUMBER;
 /// Answers are told apart by their kind.
 const TICKET: Ticket = Ticket(1);
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Reading {
+    #[default]
+    Unbegun,
+    UnderWay,
+    /// Its last request is still to be answered.
+    Outdated { is_wanted_again: bool },
+    Done,
+}
+
 #[derive(Default)]
 pub struct Pledging {
-    has_begun: bool,
+    reading: Reading,
     records: BTreeMap<Key, Row>,
     outstanding: usize,
     /// Those that keep a table lock closed, without their rows.
@@ -31,8 +44,20 @@ impl Pledging {
     pub fn start(&mut self, shard: &mut Services) {
         // A shard may have joined since this was last called.
         self.closers.iter().for_each(|pledge| pledge_closures(shard, pledge));
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.scan(shard, KeyRange::default());
+        match self.reading {
+            Reading::Unbegun => {
+                self.scan(shard, KeyRange::default());
+            }
+            Reading::Outdated { .. } => self.reading = Reading::Outdated { is_wanted_again: true },
+            Reading::UnderWay | Reading::Done => {}
+        }
+    }
+
+    /// For a later epoch of the same era.
+    pub fn enter_epoch(&mut self) {
+        if matches!(self.reading, Reading::UnderWay | Reading::Outdated { .. }) {
+            self.reading = Reading::Outdated { is_wanted_again: false };
+            self.records.clear();
         }
     }
 
@@ -51,12 +76,21 @@ impl Pledging {
     }
 
     fn submit(&mut self, shard: &mut Services, tree: TreeId, action: Action) {
+        self.reading = Reading::UnderWay;
         self.outstanding += 1;
         shard.cache.submit(own_id(shard), TICKET, tree, None, action);
     }
 
     pub fn handle_answer(&mut self, shard: &mut Services, outcome: Outcome) {
         self.outstanding -= 1;
+        if let Reading::Outdated { is_wanted_again } = self.reading {
+            self.reading = Reading::Unbegun;
+            if is_wanted_again {
+                self.start(shard);
+            }
+            return;
+        }
+        self.reading = Reading::Done;
         match outcome {
             Outcome::Rows { rows, rest } => {
                 self.records.extend(rows.iter().map(|(key, row)| (key.into(), row.into())));

@@ -41,6 +41,11 @@ impl Relock {
         self.finish(shard);
     }
 
+    /// For a later epoch of the same era.
+    pub fn enter_epoch(&mut self) {
+        self.pledging.enter_epoch();
+    }
+
     fn ask(&mut self, shard: &mut Services, transaction: &mut Transaction) {
         let mut grants = Vec::with_capacity(transaction.held.len());
         for (row, held) in transaction.held.iter() {
