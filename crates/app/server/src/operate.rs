@@ -46,14 +46,23 @@ pub(crate) async fn ask_leader<Answer: DeserializeOwned>(
 pub async fn upgrade(options: &ClusterOptions) -> Result<Format, ServerError> {
     let format = Format::NEWEST;
     let status = cluster_status(options).await?;
-    let obstacles = status.newest_formats().filter_map(|(name, known)| match known {
-        None => Some(format!("{name} does not answer")),
-        Some(known) => (known < format).then(|| format!("{name} knows no format after {known}")),
-    });
-    match obstacles.collect::<Vec<_>>().join("; ") {
-        all if all.is_empty() => Ok(commit(options, Command::Upgrade { format }).await?.format()),
-        all => Err(ServerError::Refused(format!("cannot move to format {format}: {all}"))),
+    let lack = |known| (known < format).then(|| format!("knows no format after {known}"));
+    match obstacles(status.newest_formats(), lack) {
+        None => Ok(commit(options, Command::Upgrade { format }).await?.format()),
+        Some(all) => Err(ServerError::Refused(format!("cannot move to format {format}: {all}"))),
     }
+}
+
+/// Names each process that has not answered, or whose answer shows a `lack`.
+pub(crate) fn obstacles<Answer>(
+    answers: impl Iterator<Item = (String, Option<Answer>)>,
+    lack: impl Fn(Answer) -> Option<String>,
+) -> Option<String> {
+    let all = Vec::from_iter(answers.filter_map(|(name, answer)| {
+        let obstacle = answer.map_or(Some("does not answer".into()), &lack)?;
+        Some(format!("{name} {obstacle}"))
+    }));
+    (!all.is_empty()).then(|| all.join("; "))
 }
 
 /// Has the node called `name` hand over its work and exit, and waits until it is no member.

@@ -11,6 +11,7 @@ use tidepool_membership::timing::TOLERATED_SILENCE;
 use tidepool_net::Secret;
 use tidepool_node::Placement;
 
+use crate::program::Programs;
 use crate::{ServerError, StoreBook};
 
 const MAX_DEFAULT_THREADS: usize = 32;
@@ -64,14 +65,8 @@ pub struct StoreOptions {
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
-    /// A directory with the programs of other builds, each named by its build, for a rollout and its way back
-    #[arg(
-        long,
-        env = "TIDEPOOL_PROGRAMS",
-        value_name = "DIR",
-        default_value = "/usr/lib/tidepool"
-    )]
-    pub programs: PathBuf,
+    #[command(flatten)]
+    pub programs: Programs,
     /// Encrypt the data with the key in this file, of at least 32 characters and with mode 0600
     #[arg(long, env = "TIDEPOOL_STORE_KEY_FILE", value_name = "FILE")]
     pub key_file: Option<PathBuf>,
@@ -126,14 +121,8 @@ pub struct NodeOptions {
     pub http: String,
     #[command(flatten)]
     pub cluster: ClusterOptions,
-    /// A directory with the programs of other builds, each named by its build, for a rollout and its way back
-    #[arg(
-        long,
-        env = "TIDEPOOL_PROGRAMS",
-        value_name = "DIR",
-        default_value = "/usr/lib/tidepool"
-    )]
-    pub programs: PathBuf,
+    #[command(flatten)]
+    pub programs: Programs,
     /// Memory for cached pages
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
     pub cache_mib: NonZeroUsize,

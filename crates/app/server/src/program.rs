@@ -6,12 +6,15 @@
 use std::ffi::CString;
 use std::net::TcpListener;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io};
 
+use parking_lot::Mutex;
 use tidepool_base::Build;
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -35,22 +38,45 @@ pub struct Successor {
     is_cleared: bool,
 }
 
-impl Successor {
-    /// Looks among the `programs`, and at the file that the process was started by, which may have been replaced.
-    pub(crate) async fn find(build: Build, programs: &Path) -> Option<Successor> {
+/// Where a node or a store looks for another build.
+#[derive(clap::Args, Clone, Debug)]
+pub struct Programs {
+    /// A directory with the programs of other builds, each named by its build, for a rollout and its way back
+    #[arg(long, env = "TIDEPOOL_PROGRAMS", value_name = "DIR", default_value = "/usr/lib/tidepool")]
+    programs: PathBuf,
+    /// A rollout looks before it begins, and again while clients wait.
+    #[arg(skip)]
+    last_found: Arc<Mutex<Option<(Build, FileVersion)>>>,
+}
+
+/// A file's device, its inode, and when it was last changed.
+type FileVersion = (u64, u64, i64, i64);
+
+impl Programs {
+    /// Also looks at the file that the process was started by, which may have been replaced.
+    pub(crate) async fn find(&self, build: Build) -> Option<Successor> {
         let started_by = env::args_os().next().map(PathBuf::from);
-        for program in [programs.join(build.to_string())].into_iter().chain(started_by) {
-            let mut command = Command::new(&program);
-            command.arg("--version").stdin(Stdio::null()).kill_on_drop(true);
-            if let Ok(Ok(output)) = timeout(VERSION_PATIENCE, command.output()).await
-                && String::from_utf8_lossy(&output.stdout).contains(&build.to_string())
-            {
+        for program in [self.programs.join(build.to_string())].into_iter().chain(started_by) {
+            let file = program.metadata().ok();
+            let found = file.map(|it| (build, (it.dev(), it.ino(), it.ctime(), it.ctime_nsec())));
+            let is_known = found.is_some() && found == *self.last_found.lock();
+            if is_known || is_of_build(&program, build).await {
+                *self.last_found.lock() = found;
                 return Some(Successor { program, listener: None, is_cleared: false });
             }
         }
         None
     }
+}
 
+async fn is_of_build(program: &Path, build: Build) -> bool {
+    let mut command = Command::new(program);
+    command.arg("--version").stdin(Stdio::null()).kill_on_drop(true);
+    matches!(timeout(VERSION_PATIENCE, command.output()).await,
+        Ok(Ok(output)) if String::from_utf8_lossy(&output.stdout).contains(&build.to_string()))
+}
+
+impl Successor {
     /// Also if its file has been replaced.
     pub(crate) fn this_program() -> Successor {
         Successor { program: "/proc/self/exe".into(), listener: None, is_cleared: false }

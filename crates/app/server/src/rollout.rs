@@ -11,7 +11,7 @@ use tidepool_net::Secret;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForNode, ForStore, ask_store};
-use crate::operate::commit;
+use crate::operate::{commit, obstacles};
 use crate::status::ask_nodes;
 use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, this_build};
 
@@ -71,15 +71,10 @@ impl Rollout<'_> {
         let nodes = ask_nodes(members, &self.secret, || ForNode::Expect(build)).await;
         let nodes =
             members.iter().zip(nodes).map(|(member, it)| (member.name.clone(), it.status.ok()));
-        let obstacles =
-            stores.await.into_iter().chain(nodes).filter_map(|(name, answer)| match answer {
-                Some(true) => None,
-                Some(false) => Some(format!("{name} does not have its program")),
-                None => Some(format!("{name} does not answer")),
-            });
-        match Vec::from_iter(obstacles).join("; ") {
-            all if all.is_empty() => Ok(()),
-            all => Err(ServerError::Refused(format!(
+        let lack = |has_it: bool| (!has_it).then(|| "does not have its program".into());
+        match obstacles(stores.await.into_iter().chain(nodes), lack) {
+            None => Ok(()),
+            Some(all) => Err(ServerError::Refused(format!(
                 "cannot roll out build {build}: {all}. Install it on every machine, in place of the running one or as {build} in --programs"
             ))),
         }

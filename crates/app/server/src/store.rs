@@ -274,7 +274,7 @@ impl Store {
                 admin::answer(link, &()).await;
             }
             ForStore::Expect(build) | ForStore::Become(build) => {
-                let found = Successor::find(build, &self.arrival.options.programs).await;
+                let found = self.arrival.options.programs.find(build).await;
                 admin::answer(link, &found.is_some()).await;
                 if let (ForStore::Become(_), Some(successor)) = (question, found) {
                     self.successors.try_send(successor).ok();

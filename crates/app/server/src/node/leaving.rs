@@ -9,7 +9,7 @@ use tidepool_base::control::Member;
 use tidepool_net::now;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL, Process};
+use super::{POLL, Process, wait_at_most};
 use crate::StopSignals;
 use crate::admin::{ForNode, ask_node};
 
@@ -138,11 +138,8 @@ impl Process {
 
     /// Leaves without handing over. The others recover as from a crash, only without the wait.
     pub(super) async fn quit(&self) {
-        let deadline = now() + FAREWELL;
         self.supervisor.lock().start_leaving();
         self.supervisor.lock().surrender(now());
-        while !self.supervisor.lock().has_left() && now() < deadline {
-            sleep(POLL).await;
-        }
+        wait_at_most(FAREWELL, || self.supervisor.lock().has_left()).await;
     }
 }

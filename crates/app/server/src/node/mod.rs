@@ -340,6 +340,13 @@ impl Process {
     }
 }
 
+async fn wait_at_most(patience: Duration, is_over: impl Fn() -> bool) {
+    let deadline = tokio::time::Instant::now() + patience;
+    while !is_over() && tokio::time::Instant::now() < deadline {
+        tokio::time::sleep(POLL).await;
+    }
+}
+
 fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     let cache_mib = options.cache_mib.get();
     let overhead_mib = ((threads - 1) * SHARD_OVERHEAD_MIB).min(cache_mib / 2);

@@ -68,7 +68,7 @@ impl Process {
                 admin::answer(link, &turned.map_err(|error| error.to_string())).await;
             }
             ForNode::Expect(build) => {
-                let found = crate::Successor::find(build, &self.options.programs).await;
+                let found = self.options.programs.find(build).await;
                 admin::answer(link, &found.is_some()).await;
             }
             ForNode::HurryCheckpoints => admin::answer(link, &self.hurry_checkpoints()).await,

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use tidepool_base::Build;
 use tidepool_net::now;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{POLL, Process};
+use super::{Process, wait_at_most};
 use crate::http::Monitored;
 use crate::{Successor, this_build};
 
@@ -34,7 +34,7 @@ impl Process {
                 self.news_of_builds.notified().await;
                 continue;
             };
-            match Successor::find(build, &self.options.programs).await {
+            match self.options.programs.find(build).await {
                 Some(successor) => return successor,
                 None if self.supervisor.lock().incarnation().is_none() => {
                     sleep(SEARCH_INTERVAL).await
@@ -60,22 +60,13 @@ impl Process {
         self.supervisor.lock().stop_joining();
         self.clients.drain(TRANSACTION_GRACE).await;
         self.supervisor.lock().fall_quiet(now());
-        self.wait_at_most(EVICTION_PATIENCE, || self.supervisor.lock().incarnation().is_none())
+        wait_at_most(EVICTION_PATIENCE, || self.supervisor.lock().incarnation().is_none())
             .await;
     }
 
     /// So that a client who was sent away by the last build has to connect only once more.
     pub(super) async fn open_door_when_serving(&self) {
-        self.wait_at_most(DOOR_PATIENCE, || self.obstacle().is_none()).await;
+        wait_at_most(DOOR_PATIENCE, || self.obstacle().is_none()).await;
         self.door_is_open.send_replace(true);
-    }
-
-    async fn wait_at_most(&self, patience: Duration, is_over: impl Fn() -> bool) {
-        let waiting = async {
-            while !is_over() {
-                sleep(POLL).await;
-            }
-        };
-        timeout(patience, waiting).await.ok();
     }
 }
