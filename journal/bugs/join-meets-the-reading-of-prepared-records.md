@@ -1,6 +1,6 @@
 # A join during a recovery let it read prepared transactions that were half replayed
 
-Area: hangs. Kind: crash. Outcome: fixed.
+Area: hangs. Kind: stop. Outcome: fixed.
 
 Found by the simulator (`--seed 211 --stack full --sql --shortcuts random`). After the replay, one shard reads the records of prepared transactions. A join at that moment starts the replay again, and the reading went on beside it.
 It found a heading without its pieces, and the node panicked. With both, it could have locked the rows of a transaction that had ended.

@@ -127,9 +127,12 @@ pub struct NodeOptions {
     #[arg(long, env = "TIDEPOOL_CACHE_MIB", default_value = "1024")]
     pub cache_mib: NonZeroUsize,
     /// Beyond this much memory, long transactions fail [default: one and a half times the cache and
-    /// 4 GiB, or 80% of the machine's if that is less]
+    /// 4 GiB, or 80% of the machine's or the control group's if that is less]
     #[arg(long, env = "TIDEPOOL_MEMORY_MIB")]
     pub memory_mib: Option<NonZeroUsize>,
+    /// A directory on a disk, to which large statements spill rows [default: TMPDIR, or else /var/tmp]
+    #[arg(long, env = "TIDEPOOL_TEMP_DIR", value_name = "DIR")]
+    pub temp_dir: Option<PathBuf>,
     /// Threads, each with a share of the clients and of the cache [default: one for each core, up to
     /// 32, as long as each has 128 MiB of cache, or 256 on loopback]
     #[arg(long, env = "TIDEPOOL_THREADS")]

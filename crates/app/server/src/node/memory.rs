@@ -10,6 +10,7 @@
 //! Before that, it tells the sessions to keep no more than their share (`session/src/memory.rs`).
 
 use std::fs::File;
+use std::num::NonZeroUsize;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 use tidepool_pgwire::{ClientOptions, Shortage};
 
 use super::Process;
+use super::allowance::allowed_bytes;
 use super::pace::BUSY;
 use crate::NodeOptions;
 
@@ -38,11 +40,32 @@ fn limit_bytes(options: &NodeOptions) -> usize {
         return mib.get().saturating_mul(1 << 20);
     }
     let cache_bytes = options.cache_mib.get().saturating_mul(1 << 20);
-    let number_in = |path| std::fs::read_to_string(path).ok()?.trim().parse::<usize>().ok();
-    let machine = rustix::system::sysinfo();
-    let machine = machine.totalram as usize * machine.mem_unit as usize;
-    let available = number_in("/sys/fs/cgroup/memory.max").unwrap_or(machine).min(machine);
-    cache_bytes.saturating_add(cache_bytes / 2 + ROOM_FOR_CLIENTS_BYTES).min(available / 5 * 4)
+    cache_bytes.saturating_add(cache_bytes / 2 + ROOM_FOR_CLIENTS_BYTES).min(allowed_bytes() / 5 * 4)
+}
+
+/// Lowers `--memory-mib` and `--cache-mib` where the kernel would kill the node first.
+pub(super) fn fit(options: &mut NodeOptions) {
+    let allowed_mib = allowed_bytes() >> 20;
+    let (memory_mib, cache_mib) = fitted(allowed_mib, options.memory_mib, options.cache_mib);
+    if memory_mib != options.memory_mib {
+        tracing::warn!(allowed_mib, "ignoring --memory-mib, which is more than this process may have");
+    }
+    if cache_mib != options.cache_mib {
+        tracing::warn!(allowed_mib, cache_mib, "the cache is smaller than --cache-mib, which would not fit");
+    }
+    (options.memory_mib, options.cache_mib) = (memory_mib, cache_mib);
+}
+
+fn fitted(
+    allowed_mib: usize,
+    memory_mib: Option<NonZeroUsize>,
+    cache_mib: NonZeroUsize,
+) -> (Option<NonZeroUsize>, NonZeroUsize) {
+    let memory_mib = memory_mib.filter(|it| it.get() <= allowed_mib);
+    let usable_mib = memory_mib.map_or(0, NonZeroUsize::get).max(allowed_mib / 5 * 4);
+    let rest_mib = ((2 * USUAL_OVERHEAD_BYTES) >> 20).clamp(usable_mib / 8, usable_mib / 2);
+    let most_mib = NonZeroUsize::new(usable_mib - rest_mib).unwrap_or(NonZeroUsize::MIN);
+    (memory_mib, cache_mib.min(most_mib))
 }
 
 /// What the limit leaves beside the cache.
@@ -151,5 +174,24 @@ impl Tripwire {
             self.tolerated_bytes.min(next).max(self.threshold_bytes)
         };
         is_tripped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_would_not_fit_is_lowered() {
+        let fit = |allowed, memory, cache| {
+            let (memory, cache) = fitted(allowed, NonZeroUsize::new(memory), NonZeroUsize::new(cache).unwrap());
+            (memory.map_or(0, NonZeroUsize::get), cache.get())
+        };
+        assert_eq!(fit(50_000, 0, 32_768), (0, 32_768));
+        assert_eq!(fit(10_000, 0, 32_768), (0, 7_000));
+        assert_eq!(fit(10_000, 20_000, 32_768), (0, 7_000));
+        assert_eq!(fit(10_000, 9_600, 8_192), (9_600, 8_192));
+        assert_eq!(fit(1_000, 0, 1_024), (0, 544));
+        assert_eq!(fit(0, 0, 1_024), (0, 1));
     }
 }

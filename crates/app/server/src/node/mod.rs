@@ -13,6 +13,7 @@
 //! | main | makes links, answers questions, handles signals | this one |
 
 mod admission;
+mod allowance;
 mod bell;
 mod clearance;
 mod cores;
@@ -44,6 +45,7 @@ mod succession;
 mod supervision;
 mod tally;
 mod tasks;
+mod temporary_files;
 mod ticker;
 mod turns;
 mod views;
@@ -117,10 +119,12 @@ pub(crate) struct Process {
 }
 
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT, `tidepool drain` or a rollout.
-pub fn run_node(options: NodeOptions, console: Router) -> Result<Option<Successor>, ServerError> {
+pub fn run_node(mut options: NodeOptions, console: Router) -> Result<Option<Successor>, ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     crate::program::keep_name();
     tidepool_pgwire::load_time_zones();
+    memory::fit(&mut options);
+    temporary_files::choose_directory(options.temp_dir.as_deref())?;
     process::run(async {
         let (report, reports) = mpsc::unbounded_channel();
         let node = Arc::new(Process::new(options, report)?);

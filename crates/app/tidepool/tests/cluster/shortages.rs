@@ -392,3 +392,51 @@ fn checks_of_foreign_keys_that_must_wait_for_their_turn_do_not_fill_memory() {
     let growth = peak_mib(&cluster, "node0").saturating_sub(before);
     assert!(growth < 120, "three million checks took {growth} MiB");
 }
+
+#[test]
+fn a_role_cannot_pass_its_ceilings() {
+    let cluster = start("--nodes 2");
+    let admin = &mut cluster.connect(0);
+    rows(
+        admin,
+        "CREATE USER analyst PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO analyst;
+         CREATE TABLE t AS SELECT generate_series(1, 1000) AS v; GRANT SELECT ON t TO analyst",
+    );
+    let greed = "-c work_mem=1GB -c max_parallel_workers=1024 -c debug_parallel_query=on";
+    let log_in = |options| cluster.config(1).user("analyst").password("secret").options(options).connect(NoTls);
+    let hoard = "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT repeat('x', 1000000) || g FROM generate_series(1, 100) g; MOVE ALL c";
+    let has_workers = |client: &mut _| rows(client, "EXPLAIN SELECT sum(v) FROM t").concat().contains("Gather");
+    let free = &mut log_in(greed).unwrap();
+    assert!(has_workers(free));
+    rows(free, hoard);
+
+    rows(admin, "ALTER ROLE analyst SET tidepool.worker_limit = 0; ALTER ROLE analyst SET tidepool.work_mem_limit = '70MB'");
+    rows(&mut log_in(greed).unwrap(), "ALTER ROLE analyst RESET ALL");
+    assert!(log_in("-c tidepool.worker_limit=-1").is_err());
+    let bound = &mut log_in(greed).unwrap();
+    for escape in [
+        "SET tidepool.worker_limit = 9",
+        "SELECT set_config('tidepool.work_mem_limit', '-1', true)",
+        "ALTER ROLE analyst RESET tidepool.work_mem_limit",
+        "CREATE FUNCTION f() RETURNS int SET tidepool.worker_limit = 9 RETURN 1",
+    ] {
+        assert_eq!(sqlstate(bound, escape), "42501", "{escape}");
+    }
+    rows(bound, "RESET ALL; SET work_mem = '100GB'; SET max_parallel_workers = 64");
+    assert_eq!([rows(bound, "SHOW work_mem"), rows(bound, "SHOW max_parallel_workers")], [["70MB"], ["0"]]);
+    assert!(!has_workers(bound));
+    assert_eq!(sqlstate(bound, hoard), "53200");
+}
+
+#[test]
+fn rows_spill_to_the_directory_that_is_named() {
+    let directory = tempfile::tempdir().unwrap();
+    let variables = [("TIDEPOOL_TEMP_DIR", directory.path().to_str().unwrap())];
+    let cluster = Cluster::start_in(&variables, TIDEPOOL, &words("--nodes 1 --threads 1"));
+    let client = &mut cluster.connect(0);
+    let sorted = "SELECT repeat(md5(g::text), 100) FROM generate_series(1, 40000) g ORDER BY 1";
+    rows(client, &format!("BEGIN; DECLARE c NO SCROLL CURSOR FOR {sorted}; FETCH c"));
+    let open = std::fs::read_dir(format!("/proc/{}/fd", cluster.process("node0").find().unwrap())).unwrap();
+    let mut files = open.filter_map(|it| std::fs::read_link(it.ok()?.path()).ok());
+    assert!(files.any(|it| it.starts_with(directory.path())));
+}

@@ -69,6 +69,9 @@ pub(crate) const CONFINE_CODE: &str = "tidepool.confine_code";
 pub(crate) const RETIRE_AFTER_COMMIT: &str = "tidepool.retire_after_commit";
 
 /// Whether the audit trail shows strings. See docs/audit-trail.md.
+/// Ceilings for `work_mem` and `max_parallel_workers`.
+pub(crate) const WORK_MEM_LIMIT: &str = "tidepool.work_mem_limit";
+pub(crate) const WORKER_LIMIT: &str = "tidepool.worker_limit";
 pub(crate) const AUDIT_CONSTANTS: &str = "tidepool.audit_constants";
 
 /// Whether settings with this before their dot are built in, and not an application's.
@@ -82,6 +85,7 @@ pub(crate) fn is_privileged(key: &str) -> bool {
         || key == AUDIT_CONSTANTS
         || matches!(key, "log_min_duration_statement" | "log_statement" | "max_slot_wal_keep_size")
         || matches!(key, "session_replication_role" | "tidepool.temporary_table_limit")
+        || matches!(key, WORK_MEM_LIMIT | WORKER_LIMIT)
 }
 
 const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
@@ -136,6 +140,8 @@ static ALL: &[Definition] = &[
     setting(RETIRE_AFTER_COMMIT, "off", Switch),
     setting("tidepool.temporary_table_limit", "2GB", Kilobytes),
     setting("tidepool.transaction_memory", "16MB", Kilobytes),
+    setting(WORK_MEM_LIMIT, "-1", SizeLimit),
+    setting(WORKER_LIMIT, "-1", Integer(-1, 1024)),
     setting("TimeZone", "UTC", Zone),
     setting("transaction_deferrable", "off", Switch),
     setting("transaction_isolation", "read committed", Choice(ISOLATION_LEVELS)),

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub(crate) use self::definitions::{kilobytes, milliseconds};
 pub(crate) use definitions::SERVER_VERSION;
-use definitions::{CONFINE_CODE, Definition, REPORTED, is_privileged};
+use definitions::{CONFINE_CODE, Definition, REPORTED, WORK_MEM_LIMIT, WORKER_LIMIT, is_privileged};
 use tidepool_catalog::{CatalogSession, ObjectId};
 use tidepool_query::workers::Parallelism;
 use tidepool_txn::{Increments, Isolation};
@@ -148,6 +148,17 @@ impl Settings {
         self.chosen(key).or_else(default).expect("the setting is built in")
     }
 
+    /// The same, but no more than a superuser has allowed. A higher value is no error, since dumps and functions bring theirs.
+    fn get_within_limit(&self, key: &str) -> &str {
+        let (limit, amount): (_, fn(&str) -> Option<u64>) = match key {
+            "work_mem" => (self.get(WORK_MEM_LIMIT), kilobytes),
+            "max_parallel_workers" => (self.get(WORKER_LIMIT), |it| it.parse().ok()),
+            _ => return self.get(key),
+        };
+        let value = self.get(key);
+        if limit != "-1" && amount(limit) < amount(value) { limit } else { value }
+    }
+
     pub fn is_on(&self, key: &str) -> bool {
         self.get(key) == "on"
     }
@@ -214,7 +225,7 @@ impl Settings {
             "max_connections" => self.max_connections.to_string(),
             "session_authorization" => self.role_name(self.session_role()),
             "role" => self.role("role").map_or("none".to_owned(), |it| self.role_name(it)),
-            _ => self.get(&key).to_owned(),
+            _ => self.get_within_limit(&key).to_owned(),
         };
         Ok((definition.name.to_owned(), value))
     }
@@ -364,12 +375,12 @@ impl Settings {
             "info" => Severity::Notice,
             level => Severity::named(level).unwrap_or(Severity::Info),
         };
-        let bytes = definitions::kilobytes(self.get("work_mem")).unwrap_or(0) << 10;
+        let bytes = definitions::kilobytes(self.get_within_limit("work_mem")).unwrap_or(0) << 10;
         self.memory_limit_bytes =
             bytes.clamp(Settings::LEAST_MEMORY_BYTES, Settings::MOST_MEMORY_BYTES) as usize;
         let bytes = definitions::kilobytes(self.get("tidepool.transaction_memory"));
         self.transaction_memory_bytes = (bytes.unwrap_or(0) << 10).clamp(1, 32 << 20) as usize;
-        let count = |key| self.get(key).parse::<usize>().unwrap_or(0);
+        let count = |key| self.get_within_limit(key).parse::<usize>().unwrap_or(0);
         self.parallelism = Parallelism {
             keeps_functions: false,
             workers: count("max_parallel_workers_per_gather").min(count("max_parallel_workers")),
