@@ -38,7 +38,12 @@ The figures are answers in time, as a share of what 128 connections got just bef
 
 Without the pacing of errors, the last column's second and third rows were 1% and 5%.
 
-**What is left.** Clients that keep their connections miss the goal of 90%. Each failure takes one to three exchanges on a connection whose memory is cold, about 150 µs on that machine, and 10,000 of them come round every 2 s.
+**After a death.** Two nodes had 8,000 patient connections, and one was killed. The longest wait of 32 light clients of another database fell from 12.6 s to 0.22 s, in one run each.
+
+**What is left.** Where the door shares the thread's core, clients that close and send a statement at a time got 30 to 40%. With nodes, stores and clients on the same four busy cores, they got next to nothing.
+Nothing has run with 30,000 connections, or on a quiet machine.
+
+Clients that keep their connections miss the goal of 90%. Each failure takes one to three exchanges on a connection whose memory is cold, about 150 µs on that machine, and 10,000 of them come round every 2 s.
 The profile is flat, and two fifths of it are the kernel's.
 
 **Wrong guesses.**

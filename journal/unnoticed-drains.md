@@ -30,6 +30,7 @@ where they get a plain "retry" today. Nothing on the wire tells them from Spring
 | A default deadline of 31 minutes | It needs no setting, but every stop of a node with one busy client would take that long |
 | Closing every connection that has rested for 0.5 s | Only some pools test it then. The rest would fail a request that a long deadline was meant to save. It is done, at 2 s, for those that have asked |
 | Telling the client by a parameter's status | It would be truthful, and work outside transactions. But no pool reads one, so each application would need code |
+| Turning it on where the statements look like Hibernate's | Hibernate under XA sends the same ones, and its one-phase commit is a plain COMMIT |
 | Passing the socket on to the next process | It needs the state of TLS and of the session, and does not outlast a machine's restart |
 
 **A frozen node.** HAProxy needed five failed checks, each of 1 s and 1 s apart. It now needs three of 0.5 s, and the longest payment went from 9.7 s to 1.8 s. But a 503 comes at once, so three would fit into 0.1 s,

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 934: 905 fixed, 9 refused, 7 left, 13 no bug.
+Of 935: 906 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -325,6 +325,7 @@ Of 934: 905 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [After one queue at a hot row, payments stayed at a tenth of their rate for as long as any DDL ran](ddl-keeps-a-convoy-alive.md) | fixed |
 | stop | [A role with CREATEDB could multiply the bound on definitions](definitions-are-bounded-by-database.md) | fixed |
 | stop | [A batch that failed after its writer could leave a shared lock for good](failed-batch-left-a-surrendered-lock.md) | fixed |
+| stop | [A join during a recovery let it read prepared transactions that were half replayed](join-meets-the-reading-of-prepared-records.md) | fixed |
 | stop | [Large definitions took the memory of every thread, also after a restart](large-definitions-filled-every-thread.md) | fixed |
 | stop | [Locking many wide rows needs more memory than a tight limit leaves](listed-wide-rows-are-locked-at-once.md) | fixed |
 | stop | [Locks of wide rows made pages dirty faster than the stores took them](lock-intents-outran-the-stores.md) | fixed |

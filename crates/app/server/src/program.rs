@@ -42,7 +42,12 @@ pub struct Successor {
 #[derive(clap::Args, Clone, Debug)]
 pub struct Programs {
     /// A directory with the programs of other builds, each named by its build, for a rollout and its way back
-    #[arg(long, env = "TIDEPOOL_PROGRAMS", value_name = "DIR", default_value = "/usr/lib/tidepool")]
+    #[arg(
+        long,
+        env = "TIDEPOOL_PROGRAMS",
+        value_name = "DIR",
+        default_value = "/usr/lib/tidepool"
+    )]
     programs: PathBuf,
     /// A rollout looks before it begins, and again while clients wait.
     #[arg(skip)]

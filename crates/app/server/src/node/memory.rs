@@ -40,7 +40,9 @@ fn limit_bytes(options: &NodeOptions) -> usize {
         return mib.get().saturating_mul(1 << 20);
     }
     let cache_bytes = options.cache_mib.get().saturating_mul(1 << 20);
-    cache_bytes.saturating_add(cache_bytes / 2 + ROOM_FOR_CLIENTS_BYTES).min(allowed_bytes() / 5 * 4)
+    cache_bytes
+        .saturating_add(cache_bytes / 2 + ROOM_FOR_CLIENTS_BYTES)
+        .min(allowed_bytes() / 5 * 4)
 }
 
 /// Lowers `--memory-mib` and `--cache-mib` where the kernel would kill the node first.
@@ -48,10 +50,17 @@ pub(super) fn fit(options: &mut NodeOptions) {
     let allowed_mib = allowed_bytes() >> 20;
     let (memory_mib, cache_mib) = fitted(allowed_mib, options.memory_mib, options.cache_mib);
     if memory_mib != options.memory_mib {
-        tracing::warn!(allowed_mib, "ignoring --memory-mib, which is more than this process may have");
+        tracing::warn!(
+            allowed_mib,
+            "ignoring --memory-mib, which is more than this process may have"
+        );
     }
     if cache_mib != options.cache_mib {
-        tracing::warn!(allowed_mib, cache_mib, "the cache is smaller than --cache-mib, which would not fit");
+        tracing::warn!(
+            allowed_mib,
+            cache_mib,
+            "the cache is smaller than --cache-mib, which would not fit"
+        );
     }
     (options.memory_mib, options.cache_mib) = (memory_mib, cache_mib);
 }
@@ -184,7 +193,8 @@ mod tests {
     #[test]
     fn only_what_would_not_fit_is_lowered() {
         let fit = |allowed, memory, cache| {
-            let (memory, cache) = fitted(allowed, NonZeroUsize::new(memory), NonZeroUsize::new(cache).unwrap());
+            let (memory, cache) =
+                fitted(allowed, NonZeroUsize::new(memory), NonZeroUsize::new(cache).unwrap());
             (memory.map_or(0, NonZeroUsize::get), cache.get())
         };
         assert_eq!(fit(50_000, 0, 32_768), (0, 32_768));

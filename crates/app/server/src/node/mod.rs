@@ -119,7 +119,10 @@ pub(crate) struct Process {
 }
 
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT, `tidepool drain` or a rollout.
-pub fn run_node(mut options: NodeOptions, console: Router) -> Result<Option<Successor>, ServerError> {
+pub fn run_node(
+    mut options: NodeOptions,
+    console: Router,
+) -> Result<Option<Successor>, ServerError> {
     tidepool_txn::panics::abort_unless_contained();
     crate::program::keep_name();
     tidepool_pgwire::load_time_zones();

@@ -60,8 +60,7 @@ impl Process {
         self.supervisor.lock().stop_joining();
         self.clients.drain(TRANSACTION_GRACE).await;
         self.supervisor.lock().fall_quiet(now());
-        wait_at_most(EVICTION_PATIENCE, || self.supervisor.lock().incarnation().is_none())
-            .await;
+        wait_at_most(EVICTION_PATIENCE, || self.supervisor.lock().incarnation().is_none()).await;
     }
 
     /// So that a client who was sent away by the last build has to connect only once more.

@@ -24,7 +24,10 @@ pub(super) fn choose_directory(wished: Option<&Path>) -> Result<(), ServerError>
         None => std::env::temp_dir(),
     };
     if rustix::fs::statfs(&directory).is_ok_and(|it| it.f_type as u64 == TMPFS_MAGIC) {
-        tracing::warn!(?directory, "large statements would spill to memory: put --temp-dir on a disk");
+        tracing::warn!(
+            ?directory,
+            "large statements would spill to memory: put --temp-dir on a disk"
+        );
     }
     _ = tempfile::env::override_temp_dir(&directory);
     Ok(())

@@ -403,14 +403,20 @@ fn a_role_cannot_pass_its_ceilings() {
          CREATE TABLE t AS SELECT generate_series(1, 1000) AS v; GRANT SELECT ON t TO analyst",
     );
     let greed = "-c work_mem=1GB -c max_parallel_workers=1024 -c debug_parallel_query=on";
-    let log_in = |options| cluster.config(1).user("analyst").password("secret").options(options).connect(NoTls);
+    let log_in = |options| {
+        cluster.config(1).user("analyst").password("secret").options(options).connect(NoTls)
+    };
     let hoard = "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT repeat('x', 1000000) || g FROM generate_series(1, 100) g; MOVE ALL c";
-    let has_workers = |client: &mut _| rows(client, "EXPLAIN SELECT sum(v) FROM t").concat().contains("Gather");
+    let has_workers =
+        |client: &mut _| rows(client, "EXPLAIN SELECT sum(v) FROM t").concat().contains("Gather");
     let free = &mut log_in(greed).unwrap();
     assert!(has_workers(free));
     rows(free, hoard);
 
-    rows(admin, "ALTER ROLE analyst SET tidepool.worker_limit = 0; ALTER ROLE analyst SET tidepool.work_mem_limit = '70MB'");
+    rows(
+        admin,
+        "ALTER ROLE analyst SET tidepool.worker_limit = 0; ALTER ROLE analyst SET tidepool.work_mem_limit = '70MB'",
+    );
     rows(&mut log_in(greed).unwrap(), "ALTER ROLE analyst RESET ALL");
     assert!(log_in("-c tidepool.worker_limit=-1").is_err());
     let bound = &mut log_in(greed).unwrap();
@@ -423,7 +429,10 @@ fn a_role_cannot_pass_its_ceilings() {
         assert_eq!(sqlstate(bound, escape), "42501", "{escape}");
     }
     rows(bound, "RESET ALL; SET work_mem = '100GB'; SET max_parallel_workers = 64");
-    assert_eq!([rows(bound, "SHOW work_mem"), rows(bound, "SHOW max_parallel_workers")], [["70MB"], ["0"]]);
+    assert_eq!(
+        [rows(bound, "SHOW work_mem"), rows(bound, "SHOW max_parallel_workers")],
+        [["70MB"], ["0"]]
+    );
     assert!(!has_workers(bound));
     assert_eq!(sqlstate(bound, hoard), "53200");
 }
@@ -436,7 +445,8 @@ fn rows_spill_to_the_directory_that_is_named() {
     let client = &mut cluster.connect(0);
     let sorted = "SELECT repeat(md5(g::text), 100) FROM generate_series(1, 40000) g ORDER BY 1";
     rows(client, &format!("BEGIN; DECLARE c NO SCROLL CURSOR FOR {sorted}; FETCH c"));
-    let open = std::fs::read_dir(format!("/proc/{}/fd", cluster.process("node0").find().unwrap())).unwrap();
+    let open = std::fs::read_dir(format!("/proc/{}/fd", cluster.process("node0").find().unwrap()))
+        .unwrap();
     let mut files = open.filter_map(|it| std::fs::read_link(it.ok()?.path()).ok());
     assert!(files.any(|it| it.starts_with(directory.path())));
 }

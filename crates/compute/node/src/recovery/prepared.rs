@@ -27,7 +27,9 @@ enum Reading {
     Unbegun,
     UnderWay,
     /// Its last request is still to be answered.
-    Outdated { is_wanted_again: bool },
+    Outdated {
+        is_wanted_again: bool,
+    },
     Done,
 }
 

@@ -14,7 +14,9 @@ use std::time::Duration;
 
 pub(crate) use self::definitions::{kilobytes, milliseconds};
 pub(crate) use definitions::SERVER_VERSION;
-use definitions::{CONFINE_CODE, Definition, REPORTED, WORK_MEM_LIMIT, WORKER_LIMIT, is_privileged};
+use definitions::{
+    CONFINE_CODE, Definition, REPORTED, WORK_MEM_LIMIT, WORKER_LIMIT, is_privileged,
+};
 use tidepool_catalog::{CatalogSession, ObjectId};
 use tidepool_query::workers::Parallelism;
 use tidepool_txn::{Increments, Isolation};
