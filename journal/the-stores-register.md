@@ -5,7 +5,7 @@ B's disk says that B stands in for C, and [with three stores no one can take tha
 
 ## What was built
 
-`replica/warrant.rs` and `register.rs` in the store, and the model `register`. The switch is `register`.
+`replica/warrant.rs` and `register.rs` in the store, and the model `register`. It had a switch until someone else had tried to break it, with 100 rounds of a return and then a bad disk on 4 to 14 stores.
 
 - A's word that it stands in for C lets C copy from A alone. If B dies while C copies, B has noted the boot already, and that is all. This needs no fourth store, and with large stores it is the longest window.
 - Otherwise *arbiters* outside the slice save the boot in B's place. Whoever relies on B's word asks them first.
@@ -13,7 +13,7 @@ B's disk says that B stands in for C, and [with three stores no one can take tha
 
 ## What it gains
 
-`benchmarks/run restart-and-a-death`, at 1,000 transfers a second on a busy machine: the longest wait was 0.20, 0.21 and 0.28 s in three runs. Without the switch the run never ends.
+`benchmarks/run restart-and-a-death`, at 1,000 transfers a second on a busy machine: the longest wait was 0.20, 0.21 and 0.28 s in three runs. Before, the run never ended.
 With 4 to 15 stores, the restarted one was ready 0.4 s after its start. If the second falls silent instead, that takes 4.3 s, which is how long the voters wait for it.
 
 ## Options

@@ -8,8 +8,8 @@ When it is back, it and store 0 wait for store 1, until that returns or an opera
 
 Promise: F13, "It serves with two stores and a node". S4 excuses only a store that *starts*.
 
-Cause (read): after 5 s its peers write it off (crates/storage/store/src/replica/write_off.rs), so it boots in place
-(`Share::learn_boots`), and that boot trusts its own disk no more than after a restart.
+Cause: after 5 s its peers write it off, and the dead one's disk says so. Only a store outside the slice could record
+its return (journal/the-stores-register.md), and three stores have none.
 
 Should: commits go on with stores 0 and 2.
 """

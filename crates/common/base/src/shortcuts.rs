@@ -135,9 +135,6 @@ shortcuts! {
     /// It also opens while some trees lack their newest writes, and only those trees wait. A death during a load then stops no other table
     /// for seconds. It is off until someone other than its author has tried to break it. See `journal/loads-on-slow-links.md`.
     LateInstalls = late_installs, OFF, Live;
-    /// Of stores: one that was written off returns though a peer is dead, and a spare takes a dead voter's place at once. That spares an operator's
-    /// `accept-loss`. It is off until someone other than its author has tried to break it. See `journal/the-stores-register.md`.
-    Register = register, OFF, Live;
     /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does. Beside missing rows or refused
     /// debits, busy rows keep several times their rate. It is off until someone other than its author has tried to break it. See `journal/second-guesses.md`.
     SecondGuesses = second_guesses, OFF, Live;

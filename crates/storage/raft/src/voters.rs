@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, ServerState};
-use tidepool_base::{Shortcut, StoreId};
+use tidepool_base::StoreId;
 use tidepool_store_client::COPIES;
 use tokio::time::{sleep, timeout};
 
@@ -122,11 +122,9 @@ impl Plane {
         }
         // Those that the map no longer names stay until their successors are in.
         wanted.extend(spare.iter().filter(|_| !are_all_in));
-        if Shortcut::Register.is_on() {
-            let learners = nodes.difference(&named).filter(|it| self.is_there(**it));
-            for &substitute in spare.iter().chain(learners) {
-                wanted.extend((wanted.len() < COPIES).then_some(substitute));
-            }
+        let learners = nodes.difference(&named).filter(|it| self.is_there(**it));
+        for &substitute in spare.iter().chain(learners) {
+            wanted.extend((wanted.len() < COPIES).then_some(substitute));
         }
         let there = wanted.iter().filter(|store| self.is_there(**store)).count();
         (there >= 2 && 2 * there > wanted.len()).then_some(wanted)

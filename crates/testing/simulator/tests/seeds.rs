@@ -155,9 +155,5 @@ fn a_seed_with_sql_sends_the_same_bytes_at_any_time_of_day() {
 
 #[test]
 fn commits_go_on_beside_cuts_between_zones_and_missing_stores() {
-    let shortcuts = ["register=on", "register=off"];
-    assert_all_pass(40, |seed| {
-        let shape = Shape::draw(seed / 2, None).with_outages();
-        shape.with_shortcuts(shortcuts[seed as usize % 2]).unwrap()
-    });
+    assert_all_pass(40, |seed| Shape::draw(seed, None).with_outages());
 }

@@ -1,21 +1,12 @@
 //! One store is away, and a second dies before it is back. No operator steps in.
 
-use tidepool_testbed::{Background, Cluster, eventually, succeed};
+use tidepool_testbed::{Cluster, eventually, succeed};
 
 use crate::healing::status;
-use crate::{Load, TIDEPOOL, words};
-
-const SWITCH: [(&str, &str); 1] = [("TIDEPOOL_SHORTCUTS", "register=on")];
+use crate::{Load, start_with_bank};
 
 fn with_a_bank(stores: u16) -> Cluster {
-    let arguments = format!("--stores {stores} --nodes 2 --threads 1");
-    let cluster = Cluster::start_in(&SWITCH, TIDEPOOL, &words(&arguments));
-    succeed(&mut cluster.tidepool(&words("workload load --accounts 2000")));
-    cluster
-}
-
-fn restart(cluster: &Cluster, name: &str) -> Background {
-    Background::start(cluster.command(TIDEPOOL).args(&cluster.process(name).argv[1..]).envs(SWITCH))
+    start_with_bank(&format!("--stores {stores} --nodes 2 --threads 1"), 2000)
 }
 
 fn await_write_off(cluster: &Cluster) {
@@ -41,11 +32,11 @@ fn a_store_that_was_stopped_returns_beside_a_dead_one_with_or_without_its_disk()
         if loses_its_disk {
             cluster.wipe("store2");
         }
-        let _running = restart(&cluster, "store2");
+        cluster.restart("store2");
         cluster.wait_until_ready("store2");
         load.finish();
 
-        let _running = restart(&cluster, "store1");
+        cluster.restart("store1");
         cluster.wait_until_ready("store1");
         pay(&cluster, 1).finish();
         succeed(&mut cluster.tidepool(&["check"]));

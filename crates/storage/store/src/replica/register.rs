@@ -16,7 +16,7 @@
 
 use std::collections::BTreeSet;
 
-use tidepool_base::{Shortcut, StoreId, planted};
+use tidepool_base::{StoreId, planted};
 use tidepool_store_client::map::{Placement, Role, StoreState};
 use tidepool_store_client::protocol::{Boots, is_written_off};
 use tidepool_store_client::{COPIES, Seat, Slice};
@@ -150,14 +150,14 @@ impl Share {
                 return;
             }
             None if !self.do_both_peers_serve() => return,
-            Some((absent, _)) if Shortcut::Register.is_on() => {
+            Some((absent, _)) => {
                 let is_there = own.arbiters().all(|it| replica.is_in_touch_with(it));
                 match is_there && self.is_sound(replica, own, absent) {
                     true => return,
                     false => self.choose_arbiters(replica, absent),
                 }
             }
-            _ => [None; 2],
+            None => [None; 2],
         };
         if arbiters != own.arbiters {
             self.name_panel(replica, own.serial, arbiters);

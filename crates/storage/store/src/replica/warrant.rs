@@ -7,7 +7,7 @@
 //! the peer had noted the boot before it went, which needs no fourth store, or arbiters do so in its place ([`super::register`]).
 //! The sweep comes after that, so the warrant's giver was still serving then, and any later boot of it finds the return.
 
-use tidepool_base::{Shortcut, StoreId, mark, planted};
+use tidepool_base::{StoreId, mark, planted};
 use tidepool_store_client::map::Role;
 use tidepool_store_client::{COPIES, Seat};
 
@@ -93,7 +93,7 @@ impl Share {
                     Some(Detour { giver, left_out, first_arbiter: None })
                         .filter(|it| is_awaited && is_open(it))
                 });
-                if detour.is_some() && self.hears_both_peers() && Shortcut::Register.is_on() {
+                if detour.is_some() && self.hears_both_peers() {
                     self.boot_by(replica, detour);
                 }
             }

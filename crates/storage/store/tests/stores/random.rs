@@ -449,12 +449,6 @@ fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
     storm(|seed| Some([15, 40, 70][seed as usize / 3 % 3]));
 }
 
-#[test]
-fn nor_if_stores_return_beside_missing_ones() {
-    let _on = crate::returns::with_the_register();
-    storm(|seed| seed.is_multiple_of(5).then_some(40));
-}
-
 /// A store's disk goes back to the state in which it once booted beside another's bad one.
 #[test]
 fn a_disk_that_is_put_back_later_is_not_held_against_an_earlier_trial() {

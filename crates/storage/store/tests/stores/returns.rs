@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tidepool_base::shortcuts::ThreadShortcuts;
+use tidepool_base::StoreId;
 use tidepool_base::storage::StorageEvent;
 use tidepool_base::switches::{Marks, Planted};
-use tidepool_base::{Shortcut, Shortcuts, StoreId};
 use tidepool_store::{Condition, Party};
 use tidepool_store_client::Lane;
 use tidepool_store_client::map::Handover;
@@ -15,10 +14,6 @@ use tidepool_store_client::map::Handover;
 use crate::cluster::{A, B, C, Cluster, Weather, append, image, node, page, store_id};
 use crate::handovers::{D, try_to_read};
 use crate::random::failing_seeds;
-
-pub fn with_the_register() -> ThreadShortcuts {
-    Shortcuts::DEFAULT.with(Shortcut::Register, true).set_for_thread()
-}
 
 impl Cluster {
     fn kill(&mut self, store: Party) {
@@ -68,7 +63,6 @@ fn with_one_written_off(mut cluster: Cluster) -> (Cluster, [Party; 3]) {
 
 #[test]
 fn with_a_fourth_store_it_returns_beside_a_dead_peer_on_any_disk() {
-    let _on = with_the_register();
     let plain = [4, 5, 6, 7, 15].map(|stores| (stores, false));
     for (stores, has_zones) in plain.into_iter().chain([5, 6, 9, 16].map(|it| (it, true))) {
         for disk in ["intact", "old", "empty"] {
@@ -102,7 +96,6 @@ fn with_a_fourth_store_it_returns_beside_a_dead_peer_on_any_disk() {
 
 #[test]
 fn so_does_one_that_was_only_cut_off_beside_a_peer_that_falls_silent() {
-    let _on = with_the_register();
     let mut cluster = Cluster::with(4, 0);
     let [_, b, c] = cluster.holders_of_page_0();
     cluster.isolate(c);
@@ -116,7 +109,6 @@ fn so_does_one_that_was_only_cut_off_beside_a_peer_that_falls_silent() {
 
 #[test]
 fn so_does_a_successor_that_was_seated_as_the_peer_died() {
-    let _on = with_the_register();
     let (mut cluster, [a, b, _]) = with_one_written_off(Cluster::with(4, 0));
     let slice = cluster.map.slice_of_page(page(0));
     cluster.leader = Some(a);
@@ -130,7 +122,6 @@ fn so_does_a_successor_that_was_seated_as_the_peer_died() {
 
 #[test]
 fn with_three_it_goes_on_if_the_peer_dies_while_it_copies() {
-    let _on = with_the_register();
     let (mut cluster, [a, b, c]) = with_one_written_off(Cluster::new());
     (1..200).for_each(|number| cluster.save(1, image(number, 1, &"missed".repeat(100))));
     [a, b].into_iter().for_each(|from| cluster.set(from, c, Weather::Slow(300)));
@@ -150,7 +141,6 @@ fn with_three_it_goes_on_if_the_peer_dies_while_it_copies() {
 /// The first and the fourth share no slice, so both of their disks may be bad at once.
 #[test]
 fn it_waits_if_no_arbiters_disk_can_be_counted_on() {
-    let _on = with_the_register();
     let waits = |cluster| {
         let (mut cluster, [a, _, c]) = with_one_written_off(cluster);
         cluster.kill(a);
@@ -194,7 +184,6 @@ fn after_the_other_disk_has_gone_back(is_far_back: bool, is_arbiter_deaf: bool) 
 
 #[test]
 fn the_missing_peers_word_is_void_from_then_on() {
-    let _on = with_the_register();
     for (is_far_back, bug) in
         [(false, "word_needs_no_arbiter"), (true, "booting_store_replaces_its_panel")]
     {
@@ -212,7 +201,6 @@ fn the_missing_peers_word_is_void_from_then_on() {
 
 #[test]
 fn it_does_not_return_before_the_arbiter_knows() {
-    let _on = with_the_register();
     assert_eq!(after_the_other_disk_has_gone_back(false, true), None);
     let _bug = Planted::new("return_not_registered");
     assert_eq!(after_the_other_disk_has_gone_back(false, true).as_deref(), Some("before"));
@@ -220,7 +208,6 @@ fn it_does_not_return_before_the_arbiter_knows() {
 
 #[test]
 fn an_old_disk_finds_out_that_it_has_returned_before_beside_the_other_peer() {
-    let _on = with_the_register();
     let read = || {
         let (mut cluster, [a, b, c]) = with_one_written_off(Cluster::with(4, 0));
         let old = cluster.snapshot(c);
@@ -247,7 +234,6 @@ fn an_old_disk_finds_out_that_it_has_returned_before_beside_the_other_peer() {
 
 #[test]
 fn a_dead_arbiter_holds_up_no_restart() {
-    let _on = with_the_register();
     for stores in [4, 6] {
         let (mut cluster, holders @ [a, ..]) = with_one_written_off(Cluster::with(stores, 0));
         let outside = cluster.stores().into_iter().filter(|it| !holders.contains(it));
@@ -260,7 +246,6 @@ fn a_dead_arbiter_holds_up_no_restart() {
 
 #[test]
 fn one_that_dies_during_the_restart_is_named_and_can_be_given_up() {
-    let _on = with_the_register();
     let mut cluster = Cluster::with(6, 0);
     cluster.run(600);
     cluster.kill(C);
@@ -324,7 +309,7 @@ fn race(seed: u64) {
 
 #[test]
 fn no_race_of_returns_and_bad_disks_loses_an_entry() {
-    let (_on, marks) = (with_the_register(), Marks::start());
+    let marks = Marks::start();
     assert_eq!(Vec::from_iter(failing_seeds(race)), []);
     for mark in
         ["return_recorded_by_arbiters", "word_checked_with_arbiters", "peer_lost_amid_a_return"]

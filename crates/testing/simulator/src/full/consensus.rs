@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidepool_base::{Shortcut, StoreId};
+use tidepool_base::StoreId;
 use tidepool_membership::{
     Caller, Command, Electorate, KeeperOutput, ProcessId, Proposal, State, Term, is_condemnation,
     wants_relay,
@@ -173,12 +173,10 @@ impl World {
         let spare = present.iter().filter(|_| !are_all_in);
         let wanted = named.iter().chain(spare).copied().filter(is_alive).filter(may_vote);
         let mut wanted: BTreeSet<_> = wanted.chain([leader]).collect();
-        if Shortcut::Register.is_on() {
-            let members = Vec::from_iter(log.state.map().members().map(|it| usize::from(it.0.0)));
-            let voting = present.iter().copied().filter(is_alive);
-            for substitute in voting.chain(members.into_iter().filter(is_there)) {
-                wanted.extend((wanted.len() < FIRST_VOTERS).then_some(substitute));
-            }
+        let members = Vec::from_iter(log.state.map().members().map(|it| usize::from(it.0.0)));
+        let voting = present.iter().copied().filter(is_alive);
+        for substitute in voting.chain(members.into_iter().filter(is_there)) {
+            wanted.extend((wanted.len() < FIRST_VOTERS).then_some(substitute));
         }
         let there = wanted.iter().copied().filter(is_there).count();
         let voters = if log.end != self.consensus.committed_end {

@@ -1,6 +1,6 @@
 //! A store that was written off returns while a second is away, and then the disk of the third goes back.
 
-use tidepool_base::{Shortcut, StoreId};
+use tidepool_base::StoreId;
 use tidepool_store::Lane;
 use tidepool_store_client::map::Placement;
 use tidepool_store_client::{COPIES, Slice, StoreMap};
@@ -97,8 +97,7 @@ impl Director {
             world.boot_store(returning);
             cut
         });
-        let is_on = self.world.with(|it| !it.shape.turns_shortcuts) && Shortcut::Register.is_on();
-        if is_on && !is_healing && has_arbiters(map, [missing, returning]) {
+        if !is_healing && has_arbiters(map, [missing, returning]) {
             self.demand_progress().await?;
             self.world.with(|world| world.count("returns beside a missing store", 1));
         } else {
