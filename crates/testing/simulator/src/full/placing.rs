@@ -113,11 +113,10 @@ impl Director {
             world.crash_store(first, true);
         });
         self.demand("a dead store's share is rebuilt", |world| {
-            let holds = world
-                .store_map()
-                .all_placements()
-                .any(|it| it.2.role_of(StoreId(first as u16)).is_some());
-            holds.then(|| format!("store{first} still has a share")).or(world.why_slices_move())
+            let (map, dead) = (world.store_map(), StoreId(first as u16));
+            let has_a_part = map.has_role(dead) || map.voters().any(|it| it == dead);
+            let obstacle = has_a_part.then(|| format!("store{first} still has a share"));
+            obstacle.or(world.why_slices_move()).or(world.why_voters_change())
         })
         .await?;
         self.world.with(|world| {
