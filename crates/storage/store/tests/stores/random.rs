@@ -13,7 +13,8 @@ use rand::seq::IndexedRandom;
 use tidepool_base::storage::{
     LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
 };
-use tidepool_base::{Epoch, Incarnation, PageId};
+use tidepool_base::switches::Marks;
+use tidepool_base::{Epoch, Incarnation, PageId, Shortcut, Shortcuts};
 use tidepool_store::Party;
 use tidepool_store_client::Lane;
 
@@ -52,6 +53,8 @@ struct PageHistory {
     floor: Option<PageVersion>,
     /// What each writer found when it took the page over.
     found: BTreeMap<Incarnation, Option<PageVersion>>,
+    /// Stores count those only roughly.
+    has_empty_deltas: bool,
 }
 
 pub struct Run {
@@ -70,6 +73,8 @@ pub struct Run {
     /// A store that is left down for long enough to be replaced.
     absentee: Option<Party>,
     snapshots: BTreeMap<Party, [Platter; 2]>,
+    /// A few pages take hundreds of deltas, and are seldom read or written whole.
+    has_long_chains: bool,
 }
 
 fn entry(log: Incarnation, index: LogIndex) -> Bytes {
@@ -99,6 +104,7 @@ impl Run {
             has_flipped: false,
             absentee: None,
             snapshots: BTreeMap::new(),
+            has_long_chains: false,
         };
         (0..SLOTS).for_each(|slot| run.replace_writer(slot));
         run
@@ -136,9 +142,13 @@ impl Run {
     fn work(&mut self, me: Incarnation) {
         let (random, log) = (&mut self.cluster.random, self.logs.get_mut(&me).unwrap());
         let writer = self.writers.get_mut(&me).unwrap();
-        let place = writer.slot * PAGES_PER_SLOT + random.random_range(0..PAGES_PER_SLOT);
-        let id = page(place * self.stride);
-        let command = match random.random_range(0..40) {
+        let pages = if self.has_long_chains { 3 } else { PAGES_PER_SLOT };
+        let id = page((writer.slot * PAGES_PER_SLOT + random.random_range(0..pages)) * self.stride);
+        let choice = match random.random_range(0..40) {
+            10.. if self.has_long_chains && !random.random_ratio(1, 20) => 19,
+            choice => choice,
+        };
+        let command = match choice {
             0..8 if log.appended < log.durable + 8 => {
                 log.appended += 1;
                 StorageCommand::Append {
@@ -162,6 +172,7 @@ impl Run {
                         let version = PageVersion { epoch: Epoch(me.0), counter: writer.counter };
                         writer.busy.insert(id, Some(version));
                         let history = self.pages.get_mut(&id).unwrap();
+                        history.has_empty_deltas = self.has_long_chains;
                         let write = history.invent(base.filter(|_| choice > 13), version);
                         StorageCommand::WritePage { page: id, version, write }
                     }
@@ -417,6 +428,8 @@ impl PageHistory {
     fn invent(&mut self, base: Option<PageVersion>, version: PageVersion) -> PageWrite {
         let padding = "p".repeat(if base.is_some() { 20 } else { 700 });
         let bytes = Bytes::from(format!("[{}.{} {padding}]", version.epoch, version.counter));
+        let is_empty = self.has_empty_deltas && base.is_some() && version.counter % 23 < 6;
+        let bytes = if is_empty { Bytes::new() } else { bytes };
         let before = base.map(|base| &self.contents[&base]);
         let whole = before
             .map_or((bytes.to_vec(), 0), |(old, deltas)| ([old, &bytes[..]].concat(), deltas + 1));
@@ -430,7 +443,9 @@ impl PageHistory {
     fn verify(&self, stored: StoredPage) -> Option<PageVersion> {
         match stored {
             StoredPage::Present { version, bytes, deltas } => {
-                assert_eq!(self.contents[&version], (bytes.to_vec(), deltas));
+                let (expected, count) = &self.contents[&version];
+                assert_eq!(expected[..], bytes);
+                assert!(*count == deltas || self.has_empty_deltas, "{deltas} deltas, not {count}");
                 Some(version)
             }
             StoredPage::Absent => None,
@@ -447,6 +462,21 @@ fn nothing_acknowledged_is_lost_and_everything_is_answered() {
 #[test]
 fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
     storm(|seed| Some([15, 40, 70][seed as usize / 3 % 3]));
+}
+
+#[test]
+fn nor_if_the_stores_fold_long_chains_of_deltas() {
+    let _on = Shortcuts::DEFAULT.with(Shortcut::FoldedDeltas, true).set_for_thread();
+    let marks = Marks::start();
+    let run = |seed: u64| {
+        let mut run = Run { has_long_chains: true, ..Run::new(seed) };
+        run.cluster.disk_speed = [None, Some(40)][seed as usize / 8 % 2];
+        run.cluster.index_bytes = [None, Some(1 << 20)][seed as usize / 16 % 2];
+        run.run(seed);
+    };
+    assert_eq!(Vec::from_iter(failing_seeds(run)), []);
+    println!("{} folds", marks.count("store_folds_deltas"));
+    assert!(marks.count("store_folds_deltas") > 100);
 }
 
 /// A store's disk goes back to the state in which it once booted beside another's bad one.
