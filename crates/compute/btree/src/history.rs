@@ -156,6 +156,11 @@ fn lasting_edits(edits: &Edits, later: &[Version]) -> Option<Edits> {
 
 /// Applies a run of increments, encoding the row once and not once for each.
 fn add_up<'a>(start: &'a [u8], increments: &[Version]) -> Option<Cow<'a, [u8]>> {
+    if let [Version { change: Change::Edit(edits), .. }] = increments
+        && edits.len() == 1
+    {
+        return Edit::apply_all(edits, start).map(|row| Cow::Owned(row.into()));
+    }
     let mut totals = Edits::new();
     for version in increments {
         let Change::Edit(edits) = &version.change else { continue };

@@ -558,7 +558,8 @@ impl Leaf {
             None => history.count_through(horizon.through).max((inserts && !has_writer).into()),
         };
         let timestamp = history.versions()[..count].last()?.timestamp;
-        let kind = match history.row_after(base, count) {
+        let row = history.row_after(base, count).map(Cow::into_owned);
+        let kind = match row {
             None => Kind::Deleted,
             Some(_) if inserts && count == 1 => Kind::FirstRow,
             Some(_) => Kind::Row,
@@ -586,9 +587,8 @@ impl Leaf {
                 from = version.timestamp;
             }
         }
-        let row = history.row_after(base, count).unwrap_or_default().into_owned();
         history.forget_first(count);
-        Some(Pruned { key: key.clone(), place, timestamp, kind, row })
+        Some(Pruned { key: key.clone(), place, timestamp, kind, row: row.unwrap_or_default() })
     }
 
     /// What a prune would pack for the only change to `key`, if the leaf has no trace of that key.
