@@ -139,10 +139,6 @@ shortcuts! {
     /// debits, busy rows keep several times their rate. It is off until someone other than its author has tried to break it. See `journal/second-guesses.md`.
     SecondGuesses = second_guesses, OFF, Live;
 
-    /// Try.
-    TryOne = try1, ON, Live;
-    /// Try.
-    TryTwo = try2, ON, Live;
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;
     /// For tests: shards choose as they do when they commit much.

@@ -53,11 +53,7 @@ impl PageCache {
         let is_over_quota = self.intake.count(operation.transaction.number);
         let comes_in_crowds = match &operation.action {
             Action::Lock { want, wait, .. } => {
-                let is_successor = matches!(want.premise, Premise::Successor { .. });
-                want.is_brief
-                    || !wait
-                        && (is_successor
-                            || want.is_ranked && tidepool_base::Shortcut::TryTwo.is_on())
+                want.is_brief || !wait && matches!(want.premise, Premise::Successor { .. })
             }
             replayed => matches!(replayed, Action::Install { .. }),
         };

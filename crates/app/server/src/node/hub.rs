@@ -314,25 +314,24 @@ impl Hub {
 
     /// `hubs` are all those of the node.
     pub async fn keep_making_rounds(&self, hubs: &[Arc<Hub>], after_each: impl Fn()) {
-        let mut last_turn = 0;
         loop {
             self.bell().round_requested().await;
-            let is_eager = self.shared.outbox.reaches_few_nodes() && !self.vitals.gathers();
-            // A thread that has only just woken has all the input there is.
-            if !(is_eager && self.vitals.turns() != last_turn && Shortcut::TryOne.is_on()) {
-                match is_eager {
-                    // Others' operations are answered now, and don't wait for this thread's SQL.
-                    true => self.flush_and_write(hubs),
-                    false => self.input(|core, now| core.shard.take_mail(now)),
-                }
-                // The SQL that the mail has woken, and all input that has arrived, joins this round.
-                tokio::task::yield_now().await;
-            }
+            self.begin_round(hubs);
+            // The SQL that the mail has woken, and all input that has arrived, joins this round.
+            tokio::task::yield_now().await;
             self.bell().close_round();
             self.flush_and_write(hubs);
             self.vitals.note_turn();
-            last_turn = self.vitals.turns();
             after_each();
+        }
+    }
+
+    fn begin_round(&self, hubs: &[Arc<Hub>]) {
+        if self.shared.outbox.reaches_few_nodes() && !self.vitals.gathers() {
+            // Others' operations are answered now, and don't wait for this thread's SQL.
+            self.flush_and_write(hubs);
+        } else {
+            self.input(|core, now| core.shard.take_mail(now));
         }
     }
 
