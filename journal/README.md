@@ -120,6 +120,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [What the protocol and the session cost](protocol-cost.md)
 - [The path of a statement, and BOLT](the-statement-path.md)
 - [Flat programs, in one envelope](flat-programs.md)
+- [A thinner engine](thin-engine.md)
 - [What other banks' transfers paid for](other-banks.md), and [cliffs in common spellings](cliffs-in-common-spellings.md)
 - [Locks in turn, and plans with a way back](locks-in-turn.md)
 - [Links between processes](links.md)
