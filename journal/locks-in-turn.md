@@ -34,3 +34,21 @@ Each row is the gain of its own part. **Left:** MERGE that changes a key, BEFORE
 | The scan changes course by itself | It would have to go on after the rows that it has given, ties included, and would not help a join. |
 | Take turns, with allowances that grow | Never much worse than the better plan, but the second could then have no workers. |
 | **Hold the few rows back, and start again with the other plan once an allowance is spent** | Chosen. It counts page operations, so it does not depend on the machine's load. |
+
+An allowance of twice the walk's expected cost left a search of 300,000 rows at 3.3 times a plain scan. Where the other plan is such a scan, the allowance is now that scan's time alone: 1.5 times.
+
+## The worst of the benchmark `queries`
+
+It now has 100 more statements, with parameters, lists, negations and batches. Each time is of one EXPLAIN ANALYZE at 300,000 rows, on three nodes of a busy machine.
+
+| Kind | Cause | Before; after, in ms |
+|---|---|---|
+| `NOT id IS DISTINCT FROM $1` | It gave no key. It now implies `id = $1 OR id IS NULL`, which needs no trust in NOT NULL at an old snapshot | 164; 0.9 |
+| `source = 7 OR target = 7` beside a correlated subquery | The subquery's filter stood above each choice, which then did not count as a scan by key | 20; 4.9 |
+| The same OR, joined to partitions | One row of the sample stood for 149, so workers read all partitions | 22; 5 to 9 |
+| `OFFSET 20000` | Every row was fetched | 45; 4.6 |
+
+**The goal of no more than 5 of 217 over three times PostgreSQL's time is far off.** In one run each, on cores that others overloaded, it was 42 before and 29 after, and of the new hundred 45 and 50.
+That is mostly noise. Over ten times were 14 and 9 of all 317. One of those, `generated: 4136`, took 212 ms in that run and 3 to 6 ms in nine later ones, and was not traced.
+
+Start with the probes into partitions: each costs about 9 µs, where PostgreSQL needs under 1, and a join makes 13 for each row.

@@ -130,3 +130,53 @@ fn the_planners_switches_overrule_its_choice() {
         assert!(shows(client), "{query}");
     }
 }
+
+fn rows_read(client: &mut Client, query: &str) -> u32 {
+    client.batch_execute(&format!("SELECT FROM pg_stat_reset(); {query}")).unwrap();
+    let read =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'payments'";
+    rows(client, read)[0].parse().unwrap()
+}
+
+#[test]
+fn keys_are_used_beside_a_subquery_and_for_a_test_that_takes_null() {
+    let cluster = start("--nodes 2");
+    let client = &mut cluster.connect(0);
+    let more = "UPDATE payments SET account = NULL WHERE made = 9; CREATE INDEX ON payments (account); ANALYZE";
+    client.batch_execute(&format!("{PAYMENTS}; {more}")).unwrap();
+    for rest in [
+        "WHERE account IS NOT DISTINCT FROM 7",
+        "WHERE NOT 7 IS DISTINCT FROM account",
+        "JOIN (VALUES (7), (NULL), (-1)) v (n) ON account IS NOT DISTINCT FROM n",
+        "WHERE (account = 7 OR made = 9) AND (SELECT count(*) FROM accounts a WHERE a.id = amount) > 0",
+    ] {
+        let query = format!("SELECT made, amount FROM payments {rest} ORDER BY 1, 2");
+        let blind = query.replace("FROM payments", "FROM (TABLE payments OFFSET 0) p");
+        assert_eq!(rows(client, &query), rows(client, &blind), "{rest}");
+        assert!(rows_read(client, &query) < 100, "{rest}");
+    }
+}
+
+#[test]
+fn a_deep_page_fetches_only_its_own_rows() {
+    let cluster = start("--nodes 2");
+    let client = &mut cluster.connect(0);
+    let own_changes = "BEGIN; DELETE FROM payments WHERE amount = 5; UPDATE payments SET made = -made WHERE amount = 6";
+    client.batch_execute(PAYMENTS).unwrap();
+    client.batch_execute(&format!("SET enable_sort = off; {own_changes}")).unwrap();
+    for (columns, condition, is_spared) in [
+        ("*", "true", true),
+        ("*", "made > 100 AND made % 3 <> 0", true),
+        ("*", "amount % 3 <> 0", false),
+        ("made, 1 / (amount - 5), tags", "true", false),
+    ] {
+        let all = format!("SELECT {columns} FROM payments WHERE {condition} ORDER BY made");
+        let expected = rows(client, &all);
+        for offset in [1, 129, 9000, expected.len() - 20, expected.len(), 40_000] {
+            let page = Vec::from_iter(expected.iter().skip(offset).take(50).cloned());
+            assert_eq!(rows(client, &format!("{all} LIMIT 50 OFFSET {offset}")), page, "{all}");
+        }
+        let spent = page_operations(client, &format!("{all} LIMIT 50 OFFSET 9000"));
+        assert_eq!(spent < 1000, is_spared, "{spent} for {all}");
+    }
+}

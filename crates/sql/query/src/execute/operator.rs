@@ -42,6 +42,9 @@ pub trait Operator<'p> {
     /// A hint, before the first row: this many will be asked for, and perhaps no more.
     fn expect_rows(&mut self, _count: usize) {}
 
+    /// Before the first row: so many are only counted, and may leave any values in the slots.
+    fn overlook_rows(&mut self, _count: usize) {}
+
     /// Before the first row: it may stand in for several rows with their groups, in [`Run::summary`].
     fn allow_summaries(&mut self, _aggregate: &'p Aggregate) {}
 
@@ -205,6 +208,12 @@ impl<'p> Cursor<'p> {
 
     pub fn allow_summaries(&mut self, aggregate: &'p Aggregate) {
         self.operator.iter_mut().for_each(|operator| operator.allow_summaries(aggregate));
+    }
+
+    pub fn overlook_rows(&mut self, count: usize) {
+        if let (State::Open, Some(operator)) = (self.state, &mut self.operator) {
+            operator.overlook_rows(count);
+        }
     }
 
     pub fn expect_rows(&mut self, count: usize) {

@@ -60,6 +60,8 @@ pub struct TableScan<'p> {
     wanted_rows: usize,
     /// Under a LIMIT, an index's page may give far more entries than need their rows fetched.
     is_limited: bool,
+    /// So many more rows are only counted, and their entries stand for them.
+    unseen_rows: usize,
     /// If it was started ahead of its time: the outer values that chose its keys.
     aim: SmallVec<[(Slot, Value); 1]>,
     /// See `join_filters.rs`.
@@ -106,6 +108,7 @@ impl<'p> TableScan<'p> {
             position: 0,
             wanted_rows: first_rows(scan),
             is_limited: false,
+            unseen_rows: 0,
             aim: SmallVec::new(),
             filters: Vec::new(),
             bound: None,
@@ -242,7 +245,8 @@ impl<'p> TableScan<'p> {
 
     /// Reads more of the table's rows, perhaps none.
     pub async fn fetch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
-        let (scan, wanted) = (self.scan, self.wanted_rows.max(1));
+        let scan = self.scan;
+        let wanted = self.wanted_rows.max(self.unseen_rows.clamp(1, MAX_SCANNED_ROWS));
         let is_first = self.source.is_none();
         if is_first {
             if scan.access.has_subquery() {
@@ -291,7 +295,7 @@ impl<'p> TableScan<'p> {
             (self.batch, self.offset) = (self.read_ranges(wanted, run, host).await?, 0);
         }
         scan.path().count(is_first.into(), if had_unfetched { 0 } else { self.count_in_hand() });
-        if self.has_unfetched() {
+        if self.has_unfetched() && self.unseen_rows == 0 {
             self.aim_at_rows(if self.is_limited || had_unfetched { wanted } else { usize::MAX })?;
             self.fetched.read(run).await?;
             self.note_rows_read();
@@ -414,6 +418,25 @@ impl<'p> TableScan<'p> {
         Ok(self.may_match(run) && run.all_hold(host, &self.scan.filter)?)
     }
 
+    /// Goes past entries until none is left in hand, or one stands for a row.
+    fn next_unseen(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        let mut offset = self.offset;
+        while let Some((key, entry)) = self.batch.next_from(&mut offset) {
+            if !self.scan.filter.is_empty() {
+                load_entry(self.node, self.scan, key, entry, run)?;
+            }
+            let passes = run.all_hold(host, &self.scan.filter)?;
+            self.offset = offset;
+            if passes {
+                self.unseen_rows -= 1;
+                (self.wanted_rows, self.is_limited) = (FIRST_BATCH_ROWS, true);
+                return Ok(true);
+            }
+            run.breathe()?;
+        }
+        Ok(false)
+    }
+
     /// An owner may not have had the join filters.
     #[inline]
     fn may_match(&self, run: &Run<'p>) -> bool {
@@ -429,6 +452,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
+        if self.unseen_rows > 0 && self.next_unseen(run, host)? {
+            return Ok(true);
+        }
         loop {
             let mut offset = self.offset;
             let passes = if let Some(row) = self.fetched.rows.get(self.position) {
@@ -476,7 +502,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
             false => self.batch = RowBatch::default(),
         }
         (self.source, self.list, self.offset, self.position) = (None, None, 0, 0);
-        (self.wanted_rows, self.is_limited) = (first_rows(self.scan), false);
+        (self.wanted_rows, self.is_limited, self.unseen_rows) = (first_rows(self.scan), false, 0);
         self.fetched.recycle();
         self.aim.clear();
         self.filters.clear();
@@ -503,6 +529,16 @@ impl<'p> Operator<'p> for TableScan<'p> {
             && self.scan.access.searches.is_empty()
         {
             (self.aggregate, self.wanted_rows) = (Some(aggregate), FIRST_SUMMARIZED_ROWS);
+        }
+    }
+
+    fn overlook_rows(&mut self, count: usize) {
+        if count > FIRST_RANGE_ROWS
+            && self.contents == Contents::Pointers
+            && self.source.is_none()
+            && self.scan.access.index.is_some_and(|index| self.scan.is_decided_by(index))
+        {
+            self.unseen_rows = count;
         }
     }
 

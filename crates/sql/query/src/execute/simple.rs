@@ -79,6 +79,12 @@ impl<'p> Operator<'p> for Project<'p> {
         Ok(true)
     }
 
+    fn overlook_rows(&mut self, count: usize) {
+        if self.columns.iter().all(|it| it.1.arguments().is_empty() && it.1.is_plain()) {
+            self.input.overlook_rows(count);
+        }
+    }
+
     fn close(&mut self) -> bool {
         self.input.close();
         true
@@ -201,6 +207,9 @@ impl<'p> Limit<'p> {
         // Only one more row shows where the ties end.
         let beyond = i64::from(!self.ties.keys.is_empty());
         self.input.expect_rows(count.saturating_add(offset).saturating_add(beyond) as usize);
+        if offset > 0 {
+            self.input.overlook_rows(offset as usize);
+        }
         Ok(*self.remaining.insert(count))
     }
 }

@@ -233,13 +233,31 @@ impl Scan {
 
     /// Whether all its columns can be had from the entries of an index, without the rows.
     pub fn is_covered_by(&self, index: usize) -> bool {
-        let table = &self.of.table;
         !self.must_read_rows
-            && self.columns.iter().all(|&at| {
-                let is_part = self.indexes[index].parts.contains(&Expr::Slot(self.of.column(at)));
-                (is_part || table.key_columns().contains(&(at as u16)))
-                    && table.columns[at].data_type.survives_key()
-            })
+            && self.columns.iter().all(|&at| self.is_in_entry(index, at) && self.survives_key(at))
+    }
+
+    /// Whether the entries of its index tell which rows pass the filter.
+    pub fn is_decided_by(&self, index: usize) -> bool {
+        let (known, unknown): (Vec<usize>, _) =
+            self.columns.iter().partition(|&&at| self.is_in_entry(index, at));
+        let is_unknown = |slot: Slot| {
+            self.of.contains(slot)
+                && (!self.of.columns().contains(&slot.0)
+                    || unknown.contains(&(slot.0 - self.of.first.0)))
+        };
+        !self.must_read_rows
+            && (self.filter.is_empty() || known.iter().all(|&at| self.survives_key(at)))
+            && !self.filter.iter().any(|it| it.reads(is_unknown))
+    }
+
+    fn is_in_entry(&self, index: usize, column: usize) -> bool {
+        self.indexes[index].parts.contains(&Expr::Slot(self.of.column(column)))
+            || self.of.table.key_columns().contains(&(column as u16))
+    }
+
+    fn survives_key(&self, column: usize) -> bool {
+        self.of.table.columns[column].data_type.survives_key()
     }
 
     /// The parts of the primary key, if it reads just one.

@@ -1,12 +1,12 @@
 //! Choosing how to read one table. Costs are in rows read by a scan.
 
-use tidepool_types::KeyOrder;
+use tidepool_types::{Comparison, KeyOrder};
 
 use super::Demand;
 use super::keys::{Match, Matcher, listed_values};
-use super::rewrite::Planner;
+use super::rewrite::{Planner, summed};
 use crate::expr::{Expr, Operation, Slots};
-use crate::node::{Access, Estimate, KeyTerm, Kind, Node, Scan};
+use crate::node::{Access, Estimate, KeyTerm, Kind, Node, Scan, TableSlots};
 
 /// A wait for other nodes, however many pages answer at once.
 pub const ROUND_TRIP_COST: f64 = 40.0;
@@ -74,9 +74,11 @@ impl Planner<'_> {
             ors.filter_map(|at| self.plan_choices(&scan, &conditions, at, whole.estimate.rows));
         let objections = |node| self.estimator.preferences().objections_to_source(node);
         let penalty = if objections(&whole) > 0 { f64::INFINITY } else { 1.0 };
+        let is_appended = |node: &Node| {
+            [node].into_iter().chain(&node.inputs).any(|it| matches!(it.kind, Kind::Append))
+        };
         let cost = |node: &Node| {
-            demand.cost_of(node.estimate)
-                * if matches!(node.kind, Kind::Append) { 1.0 } else { penalty }
+            demand.cost_of(node.estimate) * if is_appended(node) { 1.0 } else { penalty }
         };
         Vec::from_iter(appended)
             .into_iter()
@@ -87,25 +89,37 @@ impl Planner<'_> {
     /// from the first choice that it meets.
     fn plan_choices(&self, scan: &Scan, conditions: &[Expr], at: usize, rows: f64) -> Option<Node> {
         let mut shared = conditions.to_vec();
-        let (either, mut arms, mut cost) = (shared.remove(at), Vec::new(), 0.0);
+        let (either, mut arms) = (shared.remove(at), Vec::new());
+        let is_for_each_row = &mut |it: &Expr| self.is_run_for_each_row(it, &scan.of);
+        let above = Vec::from_iter(shared.extract_if(.., |it| it.any(is_for_each_row)));
         for choice in either.arguments() {
             self.effort.may_go_on().then_some(())?;
             let own = choice.clone().into_conjuncts().into_iter().chain(shared.clone());
             let arm = self.plan_path(scan.clone(), own.collect(), &Demand::default());
-            cost += arm.estimate.cost;
             let is_partial = |it: &Scan| it.index().is_some_and(|index| index.predicate.is_some());
             arms.push(Some(arm).filter(
                 |it| matches!(&it.kind, Kind::Scan(it) if it.access.is_keyed() || is_partial(it)),
             )?);
             shared.push(Operation::Is(true).of([choice.clone()]).negated());
         }
-        Some(Node { estimate: Estimate { rows, cost, ordered: false }, ..Kind::Append.over(arms) })
+        let all = summed(Kind::Append, arms);
+        // One row of a sample stands for many, so the keys say more about rare values.
+        let estimate =
+            Estimate { rows: rows.min(all.estimate.rows), ordered: false, ..all.estimate };
+        Some(Node { estimate, ..Node { estimate, ..all }.filtered(above) })
+    }
+
+    /// Whether it is a subquery that depends on the table's row.
+    pub(super) fn is_run_for_each_row(&self, expr: &Expr, of: &TableSlots) -> bool {
+        expr.subquery().is_some_and(|id| self.subqueries[id].correlated)
+            && expr.reads(|slot| of.contains(slot))
     }
 
     fn plan_path(&self, mut scan: Scan, mut conditions: Vec<Expr>, demand: &Demand) -> Node {
         conditions.sort_by_key(Expr::may_wait);
-        let (oracle, bounds) =
+        let (oracle, mut bounds) =
             (&self.estimator.oracle, super::widening::narrow_bounds(&conditions, &scan.of));
+        bounds.extend(conditions.iter().filter_map(|it| equal_or_null(it, &scan.of)));
         let matcher = Matcher {
             scan: &scan,
             conditions: conditions.iter().chain(&bounds).collect(),
@@ -337,6 +351,19 @@ fn is_either(condition: &Expr, scan: &Scan) -> bool {
     matches!(condition, Expr::Apply(Operation::Or, _))
         && !condition.must_run()
         && !condition.any(waits_for_each_row)
+}
+
+/// What `column IS NOT DISTINCT FROM value` implies, in terms of keys. The value is one that can't fail.
+fn equal_or_null(condition: &Expr, of: &TableSlots) -> Option<Expr> {
+    let Expr::Apply(Operation::Same(test), sides) = condition else { return None };
+    let is_own = |side: &Expr| side.reads(|slot| of.contains(slot));
+    let (column, value) =
+        (sides.iter().find(|it| is_own(it))?, sides.iter().find(|it| !is_own(it))?);
+    let is_simple = matches!(value, Expr::Constant(_) | Expr::Parameter(_) | Expr::Slot(_));
+    (is_simple && column.is_plain() && **test == Operation::Compare(Comparison::Equal)).then(|| {
+        let equal = Operation::Compare(Comparison::Equal).of([column.clone(), value.clone()]);
+        Operation::Or.of([equal, column.clone().null_test()])
+    })
 }
 
 /// Of those that may be true.

@@ -55,8 +55,10 @@ impl Planner<'_> {
                     return chosen;
                 }
                 let expected = wanted.cost_of(Estimate { ordered: true, ..estimate }) / PAGE_COST;
-                let allowance =
-                    (cost / ROWS_PER_OPERATION).max(2.0 * expected).max(LEAST_ALLOWANCE);
+                // Only the time of a plain scan is known well enough to cut the walk short of what it should need.
+                let is_plain_scan = matches!(&all.kind, Kind::Scan(it) if !it.access.is_keyed());
+                let needed = if is_plain_scan { 0.0 } else { 2.0 * expected };
+                let allowance = (cost / ROWS_PER_OPERATION).max(needed).max(LEAST_ALLOWANCE);
                 let sort = Kind::Sort { keys: wanted.order.clone(), keep: Vec::new() };
                 (vec![chosen, passing(sort, all)], vec![allowance as u64])
             }

@@ -29,10 +29,7 @@ impl Planner<'_> {
     ) -> Node {
         let of = &scan.of;
         // Above them, a subquery can be run for the rows of all partitions together.
-        let is_for_each_row = &mut |it: &Expr| {
-            it.subquery().is_some_and(|id| self.subqueries[id].correlated)
-                && it.reads(|slot| of.contains(slot))
-        };
+        let is_for_each_row = &mut |it: &Expr| self.is_run_for_each_row(it, of);
         // Which partition a row came from is known only above the partitions' own scans.
         let (mut above, mut conditions): (Vec<_>, Vec<_>) =
             conditions.into_iter().partition(|it| {
