@@ -23,3 +23,10 @@ Six nodes on four busy cores, a debug build, round trips of 5.3 ms, and one run 
 A winner must read after the last commit, and its transaction takes about ten round trips, which allows 18.
 
 Someone else then put six waiters behind one holder, in 169 pairs of spellings. All heard the same with the switch on and off.
+
+**Later.** An optimized build gave 23 with a version column and 20 under REPEATABLE READ, with 24 clients on busy cores. With 8, 96 and 600 clients the first gave 20, 14 and 12, and the second 19, 16 and 16.
+We took that for a convoy, in which all losers start again together and no one reads the new row for five trips. But at 15 ms, 8 and 96 clients both gave 8 a second in either spelling, which is the winner's own eight trips.
+So the loss is the losers' work on four busy cores, and we added no backing off.
+
+FOR UPDATE takes 7.2 trips for each holder, one more than in 0.5: its UPDATE is answered from memory, and so waits for [a confirmation](clocks-that-stop.md). At 5 ms it gave 20 a second against 25.
+An increment that is then read lost the same trip. It now follows its predecessor as FOR UPDATE does, and gives 22 against 26.

@@ -19,6 +19,7 @@ lets a commit pass an open writer, and makes two readers of their own increments
 - A reader too waits for the earlier bookings, and not only its COMMIT. So it seldom passes anyone, and its commit has nothing left to wait for.
 - A booking stops keeping others waiting when its transaction *asks* for its turns, which it does on all its rows at once. That ends the common cycles with no search.
 - An increment in doubt waits for the bookings to end, and takes no turns.
+- A transaction also closes its bookings while it waits for any other lock, and opens them again afterwards.
 
 ## Draws
 
@@ -32,3 +33,30 @@ Two that have drawn under one row can't both go on to read it. So a draw shares 
 - **In a deadlock, a waiter passed all bookings.** The simulator's rule `open writer` found it passing an idle one that was no part of the cycle. Now the one booking goes to the end of the line.
 - **A draw took its quiet rows for itself,** to spare the ranks' hash. If such a row had become busy, the drawer waited for a commit that the coordinator held for a third, which waited for the drawer's other booking. Only the limit of 25 trips ended that.
 - **A drawer that waited for its shares kept its bookings open.** The holder in its way then came to commit on the same hot row, and all commits there stood still until the search for deadlocks came by.
+- **Every other cycle was left to that search.** Someone else sent 50 kinds of statement behind one hot row, and replayed the commits serially. No answer was wrong, but a cycle costs its rows 0.2 s or more.
+  Upserts of three counters after the hot row fell from about 1,500 commits in 6 s to 79. To take the turns before such a wait would make a real deadlock, since the holder lacks its own. So the waiter closes its bookings,
+  and whoever has added to one row passes the closed bookings of another. For the deadlocks that remain, over keys, a kind of transaction that has more than one in 256 stops booking.
+- **All of a row's waiters were taken out of the queue and put back at each event.** 1,500 clients that read the row had half the rate of 100.
+- **A rank was overdue 25 trips after its draw.** With 1,500 clients on busy cores, a tenth of the transactions were then overtaken. A heard rank is now overdue only once a commit has been held for that long.
+
+## What it gains
+
+Six nodes on four cores of a very busy machine, a build without link-time optimization, and one run each. So long round trips stand in for a quiet machine. Every audit passed.
+
+| Interactive payday, 300 clients, 30 ms, 10 to 40 s | `skew=0 hot=0` | `skew=100 hot=50` | Loss |
+|---|---|---|---|
+| `lazy` | 726 | 564 | 22% |
+| `lazy`, with idempotency keys | 592 | 486 | 18% |
+| `deferred`, against the first row | | 613 | 16% |
+
+The fee or the total is a statement more, which is all that `deferred` loses. The rest is round trips, and hardly any waiting: one to take the turns of four commits in five, and one or two for a third of the draws.
+The aim was a loss under 20%. To get there, a commit would have to ask for its timestamp beside its turns, which needs a floor for one row and not for its page. That was not tried.
+
+| One row, 24 clients, 5 ms, a second | Default | `lazy` |
+|---|---|---|
+| Increment last; first | not run | 326; 257, which the clients limit |
+| Increment, then read the row | 20 to 22 | 23 to 28, with no retry |
+
+With 100 and 1,500 clients the first took 1,004 and 1,007 a second, at the limit of the cores.
+
+**Not built.** A transaction that draws twice after its increments, or adds twice to one row, takes its rows for itself. A ledger with a serial on both its transfers and its entries gains only if they come before the updates.

@@ -6,13 +6,14 @@
 //! | Who comes | Waits for |
 //! |---|---|
 //! | A lazy increment | no booking, if all fit together |
-//! | One that takes its turn, or a commit that only adds | the earlier bookings that are *open*: they have yet to come for their turns |
+//! | One that takes its turn, or a commit that only adds | the earlier bookings that are *open*: their transactions wait for no lock, and have yet to come for their turns |
 //! | One that has had its turn, or shares the row in order to draw | no booking |
+//! | One that may be in the way of a booking's turn on another row | the open bookings |
 //! | Any other lock | all bookings, as it would for their locks |
 //!
 //! **Invariant.** No one commits a write of the row past an earlier booking that is open. In a deadlock, a booking loses its place and no one fails.
 //!
-//! So only the holder of a turn can break a booking, by deleting the row or overwriting it. That booking's turn is then refused.
+//! So only the holder of a turn, here or on another row, can break a booking: by deleting the row, overwriting it or taking from it. That booking's turn is then refused.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Key, TransactionId, mark, planted};
@@ -46,9 +47,13 @@ impl Place {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Turn {
     Ordinary,
+    /// Its transaction has added to another row. Whoever has closed a booking here may be waiting for that one.
+    Holding,
     /// See [`Premise::Lazy`].
     Lazy {
         may_have_turn: bool,
+        /// As for `Holding`. It then fits beside the open bookings, and may break the others.
+        is_holding: bool,
     },
     /// After an eviction: the booking that had this place.
     Restore(Place),
@@ -129,9 +134,20 @@ impl Bookings {
         self.closed = self.all.iter().take_while(|it| !it.is_open).count() as u32;
     }
 
-    /// The first few of the others whose amounts count.
-    pub fn unreserved(&self, transaction: TransactionId) -> impl Iterator<Item = TransactionId> {
-        let all = self.all.iter().filter(|it| it.terms.is_some()).map(|it| it.transaction);
+    /// Those beside which an increment must fit.
+    fn counted_by(&self, want: &Want) -> impl Iterator<Item = (TransactionId, &Terms)> {
+        let counts_closed = !matches!(want.turn, Turn::Lazy { is_holding: true, .. });
+        let counted = self.all.iter().filter(move |it| it.is_open || counts_closed);
+        counted.filter_map(|it| Some((it.transaction, it.terms.as_ref()?)))
+    }
+
+    /// The first few whose ends may let an increment fit.
+    pub fn rivals(
+        &self,
+        transaction: TransactionId,
+        want: &Want,
+    ) -> impl Iterator<Item = TransactionId> {
+        let all = self.counted_by(want).map(|(rival, _)| rival);
         all.filter(move |it| *it != transaction).take(MOST_REPORTED)
     }
 
@@ -139,12 +155,11 @@ impl Bookings {
     pub fn blockers(&self, want: &Want) -> impl Iterator<Item = TransactionId> {
         let (before, only_open) = match want.turn {
             _ if planted!(sql_commit_passes_open_booking) => (None, false),
-            Turn::Booked(own) => (Some(own), true),
-            Turn::Unbooked(own) => (Some(own), want.shares_row()),
+            Turn::Booked(own) | Turn::Unbooked(own) => (Some(own), true),
             // One that shares the row has come before there were any.
             Turn::Ordinary if want.shares_row() => (None, false),
-            Turn::Ordinary if want.mode.conflicts_with(LockMode::NoKeyUpdate) => {
-                (Some(self.last.next()), false)
+            Turn::Ordinary | Turn::Holding if want.mode.conflicts_with(LockMode::NoKeyUpdate) => {
+                (Some(self.last.next()), want.turn == Turn::Holding)
             }
             _ => (None, false),
         };
@@ -163,12 +178,15 @@ impl Bookings {
         !self.is_empty() && self.blockers(want).next().is_some()
     }
 
-    /// Says whether it was open.
-    pub fn close(&mut self, transaction: TransactionId) -> bool {
+    /// Says whether that changes anything.
+    pub fn set_open(&mut self, transaction: TransactionId, is_open: bool) -> bool {
         let own = self.all.iter_mut().filter(|it| it.transaction == transaction);
-        let was_open = own.fold(false, |was_open, it| std::mem::take(&mut it.is_open) | was_open);
+        let changes = own
+            .map(|it| std::mem::replace(&mut it.is_open, is_open))
+            .filter(|was| *was != is_open)
+            .count();
         self.count_closed();
-        was_open
+        changes > 0
     }
 
     /// For a transaction that has been granted a reservation.
@@ -192,13 +210,13 @@ impl RowLocks {
     pub fn line_up(&mut self, transaction: TransactionId, want: &mut Want) -> bool {
         let is_own = |other| other == transaction || Some(other) == want.principal;
         let place = self.bookings.all.iter().find(|it| is_own(it.transaction)).map(|it| it.place);
-        let was_open = want.turn == Turn::Take && self.bookings.close(transaction);
+        let was_open = want.turn == Turn::Take && self.bookings.set_open(transaction, false);
         let own = || self.writers().filter(|it| is_own(it.transaction));
         want.is_ranked |= want.shares_row() && own().any(|it| it.is_ranked);
         want.turn = match (want.turn, place) {
             (Turn::Take, Some(place)) => Turn::Booked(place),
-            (Turn::Take, None) | (Turn::Ordinary, Some(_)) => Turn::Pass,
-            (Turn::Ordinary, None) if own().next().is_some() => Turn::Pass,
+            (Turn::Take, None) | (Turn::Ordinary | Turn::Holding, Some(_)) => Turn::Pass,
+            (Turn::Ordinary | Turn::Holding, None) if own().next().is_some() => Turn::Pass,
             (Turn::Ordinary, None) if want.shares_row() => {
                 Turn::Unbooked(self.bookings.last.next())
             }
@@ -221,7 +239,7 @@ impl RowLocks {
         }
         let Bookings { all, last, .. } = &mut self.bookings;
         *last = last.next();
-        if want.turn == Turn::Ordinary {
+        if matches!(want.turn, Turn::Ordinary | Turn::Holding) {
             want.turn = Turn::Unbooked(*last);
         }
         let booking = Booking { place: *last, ..all.remove(index) };
@@ -237,10 +255,10 @@ impl RowLocks {
     }
 
     /// Whether the row can bear an increment beside its reservations and all its bookings.
-    pub fn admits_beside_bookings(&self, terms: &Terms, row: &[u8]) -> bool {
+    pub fn admits_beside_bookings(&self, want: &Want, terms: &Terms, row: &[u8]) -> bool {
         let mut all = Terms::default();
         let reserved = self.holders.iter().filter_map(|it| it.reservation.as_ref());
-        let booked = self.bookings.all.iter().filter_map(|it| it.terms.as_ref());
+        let booked = self.bookings.counted_by(want).map(|(_, terms)| terms);
         reserved.chain(booked).for_each(|it| all.add(it));
         all.admits(terms, row)
     }
@@ -251,7 +269,7 @@ impl RowLocks {
         let Caller { transaction, ticket: grant, .. } = caller;
         let row = leaf.newest(key).0;
         let terms = row.as_ref().and_then(|row| Terms::of(increment, row));
-        let may_yet_fit = self.bookings.unreserved(transaction).next().is_some()
+        let may_yet_fit = self.bookings.rivals(transaction, want).next().is_some()
             || self.writers().any(|it| it.transaction != transaction);
         let place = match want.turn {
             // A holder may have broken it. Its turn will tell.
@@ -265,7 +283,7 @@ impl RowLocks {
                 return None;
             }
             _ => match row.zip(terms.as_ref()) {
-                Some((row, terms)) if self.admits_beside_bookings(terms, &row) => {
+                Some((row, terms)) if self.admits_beside_bookings(want, terms, &row) => {
                     self.bookings.last.next()
                 }
                 Some(_) if may_yet_fit => return None,

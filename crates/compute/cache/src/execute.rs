@@ -184,9 +184,9 @@ impl PageCache {
                 let reorder = |row: &mut RowLocks| _ = row.reorder((transaction, waiting), blocker);
                 locks.change_bookings(&key, leaf(page), outbox, reorder);
             }
-            Action::CloseBooking { key } => {
+            Action::OpenBooking { key, is_open } => {
                 locks.change_bookings(&key, leaf(page), outbox, |row| {
-                    _ = row.bookings.close(transaction)
+                    _ = row.bookings.set_open(transaction, is_open)
                 });
             }
             Action::Advance { key, state, answered } => {

@@ -899,7 +899,9 @@ impl LockTable {
                 // The youngest wait of a cycle is its victim.
                 let is_ahead =
                     matches!(waiter.want().premise, Premise::Successor { is_ahead: true, .. });
-                let age = if is_ahead || waiter.want().is_of_delegate() { 0 } else { waiter.age };
+                let is_out_of_order = is_ahead || waiter.want().takes_turn();
+                let age =
+                    if is_out_of_order || waiter.want().is_of_delegate() { 0 } else { waiter.age };
                 let wait = |blocker| Wait {
                     waiter: transaction,
                     ticket,
@@ -936,7 +938,7 @@ impl LockTable {
                 if let Some(ahead) = ahead.filter(|_| !waiter.is_upgrade) {
                     waits.push(wait(ahead.operation.transaction));
                 } else {
-                    let booked = row.bookings.unreserved(transaction);
+                    let booked = row.bookings.rivals(transaction, waiter.want());
                     let minds_all =
                         matches!(waiter.want().turn, Turn::Lazy { .. } | Turn::Unbooked(_));
                     waits.extend(booked.filter(|_| minds_all).map(behind_booking));

@@ -113,9 +113,10 @@ pub enum Action {
         waiting: Ticket,
         blocker: TransactionId,
     },
-    /// The transaction must wait for its turn on another row, so no one is to wait for its booking of this one.
-    CloseBooking {
+    /// A transaction closes its bookings for as long as it waits for a lock, whose holder may be waiting for them.
+    OpenBooking {
         key: Key,
+        is_open: bool,
     },
     Release {
         key: Key,
@@ -254,7 +255,7 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Reorder { key, .. }
-            | Action::CloseBooking { key }
+            | Action::OpenBooking { key, .. }
             | Action::Release { key, .. }
             | Action::Advance { key, .. }
             | Action::Offer { key, .. }
@@ -297,7 +298,7 @@ impl Action {
             | Action::Lock { key, .. }
             | Action::Cancel { key, .. }
             | Action::Reorder { key, .. }
-            | Action::CloseBooking { key }
+            | Action::OpenBooking { key, .. }
             | Action::Release { key, .. }
             | Action::Pledge { key, .. }
             | Action::Redeem { key, .. }

@@ -152,7 +152,7 @@ impl RowLocks {
         let is_blocked = self.bookings.block(want)
             || self.holders.iter().any(|holder| holder.blocks(transaction, want));
         match want.turn {
-            Turn::Lazy { may_have_turn: true } if !is_blocked && self.bookings.is_empty() => {}
+            Turn::Lazy { may_have_turn: true, .. } if !is_blocked && self.bookings.is_empty() => {}
             Turn::Lazy { .. } | Turn::Restore(_) => return self.book(caller, key, want, leaf),
             _ if is_blocked => return None,
             _ => {}
@@ -232,7 +232,7 @@ impl RowLocks {
                         .then_some(Outcome::Refused);
                 }
                 if matches!(want.turn, Turn::Unbooked(_))
-                    && !self.admits_beside_bookings(&terms, &row)
+                    && !self.admits_beside_bookings(want, &terms, &row)
                 {
                     return None;
                 }
@@ -528,7 +528,7 @@ impl RowLocks {
             (Premise::Allows { .. }, None) => Obstacle::BoundInDoubt,
             (Premise::Allows { .. }, Some(holder)) if holder.reservation.is_some() => {
                 match want.turn {
-                    Turn::Ordinary => Obstacle::OpenIncrement,
+                    Turn::Ordinary | Turn::Holding => Obstacle::OpenIncrement,
                     _ => Obstacle::LazyTurn,
                 }
             }

@@ -47,6 +47,7 @@ fn a_booking_meets_a_draw_a_read_a_deadlock_and_an_eviction() {
         "turns_are_taken",
         "booking_is_broken",
         "waiter_passes_booking",
+        "waiter_closes_its_bookings",
         "booking_meets_eviction",
     ];
     let reaches_the_last = |seed| {

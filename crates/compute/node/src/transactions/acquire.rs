@@ -168,6 +168,8 @@ pub struct Acquisition {
     queued_since: Option<Moment>,
     /// The newest timestamp that the shard had heard of when it first asked.
     began: Option<Timestamp>,
+    /// See `turns.rs`.
+    has_closed_bookings: bool,
     /// How the request ends, once the wave has.
     stop: Option<Result<Reply, EngineError>>,
 }
@@ -193,6 +195,7 @@ impl Acquisition {
             policy,
             done: 0,
             wave_size: items.len(),
+            has_closed_bookings: items.first().is_some_and(|it| it.want.turn == Turn::Take),
             items,
             first: Ticket::NONE,
             outstanding: 0,
@@ -399,6 +402,12 @@ impl Acquisition {
             let mut want = Want { is_claim, principal, ..item.want.clone() };
             // A refusal for width would cost it its turn, and what it has learnt by waiting.
             want.most_bytes.take_if(|_| self.queued_since.is_some());
+            match &mut want.turn {
+                _ if !waits || !asker.has_added() => {}
+                Turn::Lazy { is_holding, .. } => *is_holding = true,
+                Turn::Ordinary if !is_shared(&want.premise) => want.turn = Turn::Holding,
+                _ => {}
+            }
             // A chain is a crowd too.
             want.is_ahead = asker.proviso.is_ahead && !asker.chains.is_involved();
             if asker.role.is_batch() && !want.is_blind() {
@@ -481,20 +490,6 @@ impl Acquisition {
                     lock,
                 );
             }
-        }
-    }
-
-    /// For shares that a draw must wait for. Whoever is in their way may be waiting for these bookings, in order to commit.
-    fn close_bookings(&self, shard: &mut Services, id: TransactionId) {
-        for Item { row, .. } in self.items.iter().filter(|it| it.want.turn == Turn::Pass) {
-            mark!(drawer_waits_for_its_shares);
-            shard.cache.submit(
-                id,
-                Ticket::NONE,
-                row.tree,
-                None,
-                Action::CloseBooking { key: row.key.clone() },
-            );
         }
     }
 
@@ -593,7 +588,7 @@ impl Transaction {
             let mut turn = Turn::Ordinary;
             match &mut premise {
                 Premise::Lazy { increment, may_have_turn } => {
-                    turn = Turn::Lazy { may_have_turn: *may_have_turn };
+                    turn = Turn::Lazy { may_have_turn: *may_have_turn, is_holding: false };
                     premise = Premise::Allows { increment: increment.clone(), is_exclusive: true };
                 }
                 Premise::Successor { after, .. } => *after = self.chains.forecasters(),
@@ -862,6 +857,7 @@ impl Transaction {
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
                 let waits = is_alone
                     && acquisition.policy == WaitPolicy::Wait
+                    && (acquisition.has_closed_bookings || self.held.bookings().next().is_none())
                     && (self.is_rank_heard || !self.ranking.may_be_awaited());
                 if end - done >= shard.config.least_rows_per_gap
                     && matches!(acquisition.purpose, Purpose::Lock)
@@ -872,7 +868,9 @@ impl Transaction {
             }
             (Some(busy), None) => {
                 acquisition.prepare_to_wait(busy);
-                acquisition.close_bookings(shard, self.id);
+                if !std::mem::replace(&mut acquisition.has_closed_bookings, true) {
+                    self.open_bookings(shard, false);
+                }
                 self.give_back(shard, &mut acquisition, busy);
                 acquisition.wave_size = WAVE_AFTER_WAIT;
                 acquisition.ask(shard, self, busy, true);
@@ -964,6 +962,9 @@ impl Transaction {
             return;
         }
         self.drop_acquisition(shard, &acquisition);
+        if acquisition.has_closed_bookings {
+            self.open_bookings(shard, true);
+        }
         let is_few = acquisition.items.len() <= MOST_ITEMS_TO_NAME_REFUSALS;
         let disproved = acquisition.items.iter().filter(|it| it.is_disproved && is_few);
         self.refused_rows = disproved.map(|it| it.row.clone()).collect();
@@ -993,6 +994,11 @@ impl Transaction {
             let kept = acquisition.items.drain(claims..acquisition.done.max(claims)).collect();
             acquisition.give_back_grants(shard, self.id);
             acquisition.items = kept;
+        }
+        if acquisition.has_closed_bookings {
+            let taken = acquisition.items.iter().filter(|it| it.want.turn == Turn::Take);
+            taken.for_each(|it| self.held.forget_booking(&it.row));
+            self.open_bookings(shard, true);
         }
         let Acquisition { purpose, items, .. } = acquisition;
         if let Purpose::Commit(commit) = purpose {

@@ -109,6 +109,10 @@ impl Handover {
         !self.in_demand.is_empty()
     }
 
+    pub fn has_reserved(&self) -> bool {
+        self.has_reserved
+    }
+
     pub fn note_grant(&mut self, premise: &Premise) {
         self.has_reserved |= matches!(premise, Premise::Allows { .. });
     }

@@ -80,6 +80,16 @@ impl HeldRows {
         self.has_booked
     }
 
+    /// The rows on which it has yet to take its turn, other than for a draw.
+    pub fn bookings(&self) -> impl Iterator<Item = (&RowKey, Location)> {
+        let rows = self.has_booked.then(|| self.rows.iter()).into_iter().flatten();
+        rows.filter(|(_, held)| held.booking.is_some()).map(|(row, held)| (row, held.location))
+    }
+
+    pub fn forget_booking(&mut self, row: &RowKey) {
+        self.rows.get_mut(row).into_iter().for_each(|held| held.booking = None);
+    }
+
     pub fn lacks_turn(&self, row: &RowKey) -> bool {
         self.has_booked && self.rows.get(row).is_some_and(|it| it.open_booking().is_some())
     }

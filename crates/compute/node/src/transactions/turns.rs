@@ -2,8 +2,11 @@
 //!
 //! A turn is an ordinary lock or reservation that passes its row's bookings. The transaction's SQL side says when it is needed,
 //! and in which form (`compute/txn/src/transaction/turns.rs`).
+//!
+//! A transaction with bookings tries any other lock before it waits, and closes them for that wait. Under locks it would have been the only
+//! one past those rows, so the holder in its way may well be waiting for them. The search for deadlocks would take long to find that.
 
-use tidepool_base::{TransactionId, planted};
+use tidepool_base::{TransactionId, mark, planted};
 use tidepool_cache::{Action, Ticket, Turn};
 use tidepool_protocol::{Draw, KeyLock, WaitPolicy};
 
@@ -33,6 +36,21 @@ impl Transaction {
             Item::new(row, mode, premise, false).in_turn(turn, draw.is_some())
         };
         self.acquire(shard, Purpose::Lock, locks.into_iter().map(item).collect(), WaitPolicy::Wait);
+    }
+
+    pub fn has_added(&self) -> bool {
+        self.handover.has_reserved() || self.held.has_booked()
+    }
+
+    pub fn open_bookings(&self, shard: &mut Services, is_open: bool) {
+        let mut rows = Vec::from_iter(self.held.bookings());
+        // So that a simulation repeats exactly.
+        rows.sort_by_key(|(row, _)| *row);
+        for (row, location) in rows {
+            mark!(waiter_closes_its_bookings, !is_open);
+            let action = Action::OpenBooking { key: row.key.clone(), is_open };
+            shard.cache.submit(self.id, Ticket::NONE, row.tree, Some(location), action);
+        }
     }
 
     /// For a wait that is part of a deadlock. Only its own shard knows which row it is for.

@@ -20,7 +20,7 @@ use tidepool_base::{Shortcut, Timestamp, TreeId, mark};
 
 use super::ranking::{Ranking, RankingHabit};
 use super::settling::Sequel;
-use super::turns::SharingHabit;
+use super::turns::TurnHabit;
 use super::{Result, Source, Transaction};
 use crate::{Dispensed, Draw, Generation, Reply, Request, SequenceCall, Values};
 
@@ -54,7 +54,7 @@ pub struct DrawingHabit {
     after_locks: Cell<Option<(u32, TreeId)>>,
     streaks: RefCell<SmallVec<[Streaks; 2]>>,
     pub(super) ranking: RankingHabit,
-    pub(super) sharing: SharingHabit,
+    pub(super) turns: TurnHabit,
 }
 
 /// How many values of one sequence have lately been drawn in a row.

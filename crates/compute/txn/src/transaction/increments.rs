@@ -118,6 +118,9 @@ impl Transaction {
             if !is_wanted || !state.may_escrow() || state.awaited.has_any_in(row.tree) {
                 return Ok(false);
             }
+            if state.escrow.is_lazy() {
+                state.turns.note_increment(row.tree);
+            }
             let position = state.buffer.touch(row)?;
             let slot = state.buffer.slot(position);
             let (earlier, count) = match slot.newest() {

@@ -34,25 +34,52 @@ const TRUST_LIMIT: i16 = 256;
 const COST_OF_DETOUR: i16 = 64;
 /// For how many increments a connection stays away from bookings, after one has come too late for its turns.
 const INCREMENTS_AFTER_MISS: u8 = 32;
+/// One in 256 transactions may have one. A kind that has more takes its turns at once, for 2,000 runs or so.
+const COST_OF_DEADLOCK: i16 = 2048;
+const CREDIT_LIMIT: i16 = 3 * COST_OF_DEADLOCK;
+const CREDIT_FOR_BOOKING: i16 = 8;
 
-/// By sequence: whether transactions have lately needed no more than their commit after a draw. One that wants a shared row
-/// to itself after all must let later drawers go first, and then fails.
+/// What has lately become of the transactions that begin with one statement.
 #[derive(Debug, Default)]
-pub(super) struct SharingHabit(RefCell<BTreeMap<TreeId, i16>>);
+pub(super) struct TurnHabit {
+    /// By sequence: how many have needed no more than their commit after a draw. One that wants a shared row
+    /// to itself after all must let later drawers go first, and then fails.
+    sharing: Scores,
+    /// By the tree of the first increment. Those whose later locks keep meeting need that row as a mutex from the start, and so don't book.
+    deadlocks: Scores,
+}
 
-impl SharingHabit {
-    fn trusts(&self, sequence: TreeId) -> bool {
-        self.0.borrow().get(&sequence).is_some_and(|trust| *trust >= TRUST_NEEDED)
-    }
+#[derive(Debug, Default)]
+struct Scores(RefCell<BTreeMap<TreeId, i16>>);
 
-    fn add_trust(&self, sequence: TreeId, more: i16) {
+impl Scores {
+    /// Returns the new score.
+    fn add(&self, tree: TreeId, more: i16, (least, most): (i16, i16)) -> i16 {
         let all = &mut *self.0.borrow_mut();
-        // Those of dropped sequences go some day.
-        if all.len() >= MOST_SEQUENCES_KNOWN && !all.contains_key(&sequence) {
+        // Those of dropped trees go some day.
+        if all.len() >= MOST_SEQUENCES_KNOWN && !all.contains_key(&tree) {
             all.pop_first();
         }
-        let trust = all.entry(sequence).or_default();
-        *trust = (*trust + more).clamp(-TRUST_LIMIT, TRUST_LIMIT);
+        let score = all.entry(tree).or_default();
+        *score = (*score + more).clamp(least, most);
+        *score
+    }
+}
+
+impl TurnHabit {
+    /// Says whether its draws may share rows.
+    fn add_trust(&self, sequence: TreeId, more: i16) -> bool {
+        self.sharing.add(sequence, more, (-TRUST_LIMIT, TRUST_LIMIT)) >= TRUST_NEEDED
+    }
+
+    /// Says whether its increments may be booked. One deadlock does not stop that.
+    fn add_debt(&self, tree: TreeId, more: i16) -> bool {
+        self.deadlocks.add(tree, more, (0, CREDIT_LIMIT)) <= COST_OF_DEADLOCK
+    }
+
+    /// For a transaction's first increment.
+    fn allows_booking(&self, tree: TreeId) -> bool {
+        self.add_debt(tree, -1) && self.add_debt(tree, 1 - CREDIT_FOR_BOOKING)
     }
 }
 
@@ -76,6 +103,8 @@ pub(super) struct Turns {
     habit: Option<Rc<DrawingHabit>>,
     /// The sequence of its last draw, until it does anything that needs its rows to itself.
     watched: Option<TreeId>,
+    /// The tree of its first increment, and whether its habit lets it book.
+    first: Option<(TreeId, bool)>,
 }
 
 impl Turns {
@@ -103,6 +132,17 @@ impl Turns {
         Premise::Lazy { increment, may_have_turn }
     }
 
+    pub fn note_increment(&mut self, tree: TreeId) {
+        let allows = || self.habit.as_ref().is_none_or(|it| it.turns.allows_booking(tree));
+        self.first = self.first.or_else(|| Some((tree, allows())));
+    }
+
+    pub fn note_deadlock(&self) {
+        if let (Some(habit), Some((tree, true))) = (&self.habit, self.first) {
+            habit.turns.add_debt(tree, COST_OF_DEADLOCK);
+        }
+    }
+
     /// Comes after a rollback to a savepoint.
     pub fn forget_undone(&mut self, buffer: &Buffer) {
         self.booked.retain(|(it, _)| buffer.find(&it.row).is_some_and(|it| it.newest().is_some()));
@@ -115,7 +155,7 @@ impl Turns {
     #[inline]
     fn end_watch(&mut self, trust: i16) {
         if let Some(sequence) = self.watched.take() {
-            self.habit.iter().for_each(|habit| habit.sharing.add_trust(sequence, trust));
+            self.habit.iter().for_each(|habit| _ = habit.turns.add_trust(sequence, trust));
         }
     }
 
@@ -192,6 +232,7 @@ impl State {
     /// Whether an increment that the client is about to hear of may be only booked.
     pub(super) fn may_book(&self) -> bool {
         self.escrow.is_lazy()
+            && self.turns.first.is_some_and(|(_, is_allowed)| is_allowed)
             && !self.attempt.staging.is_staged()
             && !self.attempt.inheritance.is_heir()
             && self.attempt.gate.as_ref().is_none_or(|gate| gate.booking_doubt.fade() == 0)
@@ -258,7 +299,7 @@ impl Transaction {
         wait: WaitPolicy,
     ) -> Result<Option<Reply>> {
         let mode_of = |row: &RowKey| self.lock_held(row);
-        if wait == WaitPolicy::UnlessTaken {
+        if wait == WaitPolicy::UnlessTaken && !rows.iter().any(|it| self.has_touched_key(it)) {
             let reply = self.request(Request::Lock { rows: rows.clone(), mode, wait }).await?;
             let is_free = |it: &Option<LockedRow>| it.as_ref().is_some_and(|it| it.row.is_none());
             if matches!(&reply, Reply::Locked(found) if found.iter().all(is_free)) {
@@ -266,8 +307,7 @@ impl Transaction {
             }
             // Whoever has the turn may be about to delete the duplicate.
             mark!(duplicate_takes_turns);
-            let fresh = rows.iter().filter(|it| !self.has_touched_key(it)).cloned().collect();
-            self.give_up(Vec::new(), fresh).await?;
+            self.give_up(Vec::new(), rows.clone()).await?;
         }
         let is_booked = |row: &RowKey| self.state().turns.booked.iter().any(|it| it.0.row == *row);
         let are_all_booked = rows.iter().all(is_booked);
@@ -299,7 +339,7 @@ impl Transaction {
         let (may_share, has_shared, has_unshared) = {
             let turns = &self.state().turns;
             let is_trusted =
-                turns.habit.as_ref().is_some_and(|it| it.sharing.trusts(draw.sequence));
+                turns.habit.as_ref().is_some_and(|it| it.turns.add_trust(draw.sequence, 0));
             let may_share = is_trusted && !turns.has_rank && !turns.has(Share::ForCommit);
             (may_share, turns.has(Share::ForDraw), turns.has(Share::None))
         };
