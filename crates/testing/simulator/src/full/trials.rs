@@ -208,6 +208,8 @@ impl Director {
         let is_in_a_zone = self.world.with(|world| {
             let (has_zones, founders) = (world.shape.has_zones, world.shape.founding_stores);
             let map = world.store_map();
+            // Nor may a move make it one.
+            world.consensus.is_planner_idle = !has_zones;
             move |place| {
                 let Place::Store(store) = place else { return true };
                 let has_role = |it: &Placement, store| it.role_of(StoreId(store as u16)).is_some();
@@ -236,6 +238,7 @@ impl Director {
             self.demand_any_commit(seconds(1)).await?;
         }
         self.world.with(|world| routes.iter().for_each(|&route| world.mend(route, true)));
+        self.world.with(|world| world.consensus.is_planner_idle = false);
         self.world.sleep(millis(100)).await;
         Ok(())
     }
