@@ -10,6 +10,8 @@
 | A BEGIN swallowed the cancel request or the timeout, and its transaction then ran outside the limit | A lone BEGIN does not wait, and its first statement does | yes |
 | A client that keeps its connection rolls back and asks again. That costs half a transaction, and at four failures for each success it fills the thread | Those errors are paced, for up to a second | yes |
 
+The last three were behind the switch `triage`, until a second reader had probed them beside a flood. It is deleted, since without them a BEGIN swallowed a timeout.
+
 **A light client** with a backlog stops pausing, and then can't be told from the flood by what it does. That was its wait of 25 s after a death. So an application with an eighth of the largest one's waiters has lanes of its own.
 It is known by its startup packet. One with the flood's user, database and `application_name` still has only its pauses.
 

@@ -6,7 +6,7 @@ If a dead node's page was damaged on all three stores, and had just been written
 
 **Cause.** The newest writes were installed, and all locks taken again, before anyone opened.
 
-**Fix.** With `late_installs`, only the page's own table waits for those writes ([why](../loads-on-slow-links.md)). A lock is no longer awaited once its transaction has failed for the wait.
+**Fix.** Only the page's own table waits for those writes ([why](../loads-on-slow-links.md)). A lock is no longer awaited once its transaction has failed for the wait.
 
 **Test.** `a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table`, and `a_lock_on_a_page_that_cannot_be_read_does_not_keep_the_cluster_closed`.
 

@@ -107,9 +107,6 @@ shortcuts! {
     /// So do those of a node whose many clients are mostly silent. At a bank's load that saves up to a quarter of its CPU. It is off
     /// because the median wait grows by two fifths or more. Turn it on where CPU or packets are paid for (journal/a-banks-load.md).
     Leisure = leisure, OFF, Live;
-    /// Under overload, waiters that are about to give up are passed over, and a small application passes a large one. That keeps the
-    /// rate useful when clients have timeouts. It is off until someone other than its author has tried to break it (journal/clients-that-give-up.md).
-    Triage = triage, OFF, Live;
     /// A thread makes the round of a sleeping sibling, and does not wake it.
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.
@@ -133,8 +130,8 @@ shortcuts! {
     /// A recovery opens before it has read the lost pages, and keeps the outlines.
     LazyReplay = lazy_replay, ON, Live;
     /// It also opens while some trees lack their newest writes, and only those trees wait. A death during a load then stops no other table
-    /// for seconds. It is off until someone other than its author has tried to break it. See `journal/loads-on-slow-links.md`.
-    LateInstalls = late_installs, OFF, Live;
+    /// for seconds.
+    LateInstalls = late_installs, ON, Live;
     /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does. Beside missing rows or refused
     /// debits, busy rows keep several times their rate. It is off until someone other than its author has tried to break it. See `journal/second-guesses.md`.
     SecondGuesses = second_guesses, OFF, Live;

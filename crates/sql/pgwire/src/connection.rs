@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidepool_base::{Footprint, Shortcut, await_apart, keep_warm};
+use tidepool_base::{Footprint, await_apart, keep_warm};
 use tidepool_session::{
     Client, Columns, Control, Failure, Formats, Outcome, Prepared, ReplicationCommand,
     ReplicationOutcome, Script, Session, Status,
@@ -171,11 +171,8 @@ impl<'a> Connection<'a> {
                 && (to_replay.is_some() || !frontend::runs_nothing(self.input.unread()))
             {
                 // A BEGIN can't fail, so a client could not give up on one that waited.
-                let may_defer = Shortcut::Triage.is_on();
-                self.lacks_turn = may_defer && to_replay.is_none() && self.is_lone_begin()
-                    || !turnstile.try_enter()
-                        && Box::pin(self.queue(turnstile)).await?
-                        && may_defer;
+                self.lacks_turn = to_replay.is_none() && self.is_lone_begin()
+                    || !turnstile.try_enter() && Box::pin(self.queue(turnstile)).await?;
             }
             self.session.patiently(Session::vouch_for_locks).await?;
             if self.is_ready && self.session.status() == Status::Idle {

@@ -13,7 +13,6 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidepool_base::Shortcut;
 use tokio::sync::Notify;
 
 /// Beyond the limit on logins, for cancel requests and for telling clients about the limit.
@@ -141,7 +140,7 @@ impl Place {
         occupants.kinds.insert(self.arrival, kind);
         let crowd = occupants.crowds.entry(kind).or_default();
         *crowd += 1;
-        let part = if Shortcut::Triage.is_on() { occupants.kinds.len() / PART_AHEAD } else { 0 };
+        let part = occupants.kinds.len() / PART_AHEAD;
         *crowd <= MOST_AHEAD.0.max(part)
             && (is_superuser || occupants.ahead.len() < MOST_AHEAD.1.max(part))
             && occupants.ahead.insert(self.arrival)

@@ -104,7 +104,7 @@ fn the_books_are_right_however_clients_give_up() {
              'beside=BEGIN; LOCK fee_accounts; SELECT pg_sleep(1.5); COMMIT; SELECT pg_sleep(0.5)' hot=20"
         );
         let mut run = runner(&ports, &[&case]);
-        let report = succeed(run.arg("--verbose").env("TIDEPOOL_SHORTCUTS", "triage=on"));
+        let report = succeed(run.arg("--verbose"));
         for expected in ["given_up", "light clients", "Every audit passed."] {
             assert!(report.contains(expected), "{report}");
         }

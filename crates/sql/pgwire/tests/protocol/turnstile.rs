@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidepool_base::{Shortcut, Shortcuts};
 use tidepool_pgwire::{ClientOptions, Server, Turnstile};
 use tidepool_testbed::{RawClient, eventually};
 
@@ -33,10 +32,6 @@ impl Turnstile for Barrier {
     }
 
     fn leave(&self) {}
-}
-
-fn set_triage(is_on: bool) {
-    Shortcuts::current().with(Shortcut::Triage, is_on).set_for_process();
 }
 
 #[test]
@@ -90,10 +85,6 @@ fn a_timeout_in_the_queue_spares_a_begin_and_fails_what_was_sent_with_it() {
     client.query("SET statement_timeout = '1s'").lines();
     server.barrier.is_shut.store(true, SeqCst);
 
-    set_triage(false);
-    assert_eq!(client.query("BEGIN").lines(), ["BEGIN"]);
-    assert_eq!(client.query("INSERT INTO t VALUES (1); COMMIT").lines(), ["INSERT 0 1", "COMMIT"]);
-    set_triage(true);
     assert_eq!(client.query("/* it waits */ BEGIN").lines(), ["BEGIN"]);
     assert_eq!(client.query("INSERT INTO t VALUES (4); COMMIT").lines(), ["ERROR 57014"]);
     assert_eq!(client.query("ROLLBACK").lines(), ["ROLLBACK"]);
@@ -105,7 +96,6 @@ fn a_timeout_in_the_queue_spares_a_begin_and_fails_what_was_sent_with_it() {
 
 #[test]
 fn after_a_lone_begin_the_first_statement_queues_and_can_be_cancelled() {
-    set_triage(true);
     let server = TestServer::start();
     let mut client = server.connect();
     client.parse("begin", "BEGIN").parse("rollback", "ROLLBACK").sync().exchange();

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidepool_base::{Moment, Shortcut};
+use tidepool_base::Moment;
 
 /// Timers are late, and a cancel request takes time. One that has waited this many times a timeout does not have that timeout.
 const OUTLASTED: f64 = 1.5;
@@ -54,7 +54,7 @@ impl<Waiter> Line<Waiter> {
 
     /// Does nothing for one that has left the line already.
     pub fn give_up(&mut self, now: Moment, ticket: Ticket) {
-        if self.remove(ticket).is_some() && Shortcut::Triage.is_on() {
+        if self.remove(ticket).is_some() {
             let millis = (now - ticket.arrival).as_millis() as u64;
             let dropped = (u64::BITS - millis.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
             let timeout = Duration::from_millis(millis >> dropped << dropped);
@@ -88,13 +88,10 @@ impl<Waiter> Line<Waiter> {
 
 #[cfg(test)]
 mod tests {
-    use tidepool_base::Shortcuts;
-
     use super::*;
 
     #[test]
     fn those_near_a_timeout_are_passed_over_until_they_outlast_it() {
-        let _on = Shortcuts::current().with(Shortcut::Triage, true).set_for_thread();
         let at = |millis| Moment::ZERO + Duration::from_millis(millis);
         let order = |timeouts: &[u64], now: u64| {
             let mut line = Line::default();

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use tidepool_base::{Moment, Shortcut};
+use tidepool_base::Moment;
 
 use super::leavers::Leavers;
 use super::line::{Line, Ticket};
@@ -233,7 +233,7 @@ impl Queue {
         if self.waiting == 0 && !round_is_long && self.has_room() && !self.is_held(lane) {
             return self.let_in(client, lane);
         }
-        let is_of_small_application = self.count_in(client) && Shortcut::Triage.is_on();
+        let is_of_small_application = self.count_in(client);
         let lane = Lane { is_of_small_application, ..lane }.number();
         let ticket = self.lanes[lane].join(now, client.clone());
         client.state.set(State::Queued { lane, ticket });
@@ -285,12 +285,10 @@ impl Queue {
     /// For a waiter that keeps its connection. It may stay queued until it can be told.
     pub fn give_up(&mut self, now: Moment, client: &Rc<Client>) {
         self.leave(now, client);
-        if Shortcut::Triage.is_on() {
-            client.has_given_up.set(true);
-            client.state.set(State::Leaving);
-            self.leavers.join(now, client.clone());
-            self.release_leavers();
-        }
+        client.has_given_up.set(true);
+        client.state.set(State::Leaving);
+        self.leavers.join(now, client.clone());
+        self.release_leavers();
     }
 
     fn release_leavers(&mut self) {

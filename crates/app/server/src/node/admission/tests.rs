@@ -3,7 +3,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tidepool_base::{Incarnation, Moment, Shortcut, Shortcuts, TransactionId, TreeId};
+use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
 use tidepool_txn::RowKey;
 
 use super::Lately;
@@ -293,9 +293,8 @@ fn a_thread_is_kept_full_at_long_round_trips_and_its_own_queue_short() {
 
 /// A thread ends 1,000 transactions a second, in order. 5,000 connections give up after a second, and ask again once they are
 /// told. Beside them, 20 of another application never give up. Gives the rate in time for the first, and the second's longest wait.
-fn overload(has_triage: bool) -> (usize, Duration) {
+fn overload() -> (usize, Duration) {
     const TIMEOUT: Duration = Duration::from_secs(1);
-    let _switch = Shortcuts::current().with(Shortcut::Triage, has_triage).set_for_thread();
     let from = Moment::ZERO + Duration::from_secs(5);
     let mut thread = Thread::default();
     let clients = Vec::from_iter((0..5_020).map(|it| Rc::new(Client::of(it / 5_000))));
@@ -331,10 +330,8 @@ fn overload(has_triage: bool) -> (usize, Duration) {
 
 #[test]
 fn at_five_times_the_capacity_the_rate_stays_useful_and_a_small_application_quick() {
-    let (rate, longest_wait) = overload(true);
+    let (rate, longest_wait) = overload();
     assert!(rate > 900 && longest_wait < Duration::from_millis(100), "{rate}, {longest_wait:?}");
-    let (rate, _) = overload(false);
-    assert!(rate < 500, "in order of arrival, {rate} were in time, so this tests nothing");
 }
 
 #[test]
