@@ -36,6 +36,7 @@ Two that have drawn under one row can't both go on to read it. So a draw shares 
 - **Every other cycle was left to that search.** Someone else sent 50 kinds of statement behind one hot row, and replayed the commits serially. No answer was wrong, but a cycle costs its rows 0.2 s or more.
   Upserts of three counters after the hot row fell from about 1,500 commits in 6 s to 79. To take the turns before such a wait would make a real deadlock, since the holder lacks its own. So the waiter closes its bookings,
   and whoever has added to one row passes the closed bookings of another. For the deadlocks that remain, over keys, a kind of transaction that has more than one in 256 stops booking.
+  Those upserts then made 2,696 and 3,981 commits in 5 s with no retry, against the default's 1,885.
 - **All of a row's waiters were taken out of the queue and put back at each event.** 1,500 clients that read the row had half the rate of 100.
 - **A rank was overdue 25 trips after its draw.** With 1,500 clients on busy cores, a tenth of the transactions were then overtaken. A heard rank is now overdue only once a commit has been held for that long.
 

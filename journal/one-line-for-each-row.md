@@ -32,7 +32,8 @@ It was 1.01 alone, 1.00 in `payday-interactive hot=50` and 0.93 in `payday hot=5
 It also used the row as a mutex beside 40 pipelined writers, with kills, and lost no update.
 
 **The passing was taken back.** A blind COMMIT that passed a sharer had cost the guarantees a sentence: "the second commits after the first". Now the holder asks about the sharers as soon as it has entered,
-and its COMMIT waits for the answer like any other request. The table above is from before that.
+and its COMMIT waits for the answer like any other request. The table above is from before that. Afterwards, at 20 ms and in one run each, 200 pipelined clients did 1,179 a second beside one interactive client and 723 beside eight.
+With the switch off they did 1,023 and 481. The interactive ones did 3 and 14 either way.
 
 **Interactive clients alone,** 24 at 5 ms, had the last release's rate with the switch on or off, for an increment first or last, in a trigger, or with RETURNING. FOR UPDATE and a read of the row fell from 23 a second to 19, also
 either way. Each has one statement that is answered from memory, which now waits for [a confirmation](clocks-that-stop.md). We take that to be the cause, but did not show it.
