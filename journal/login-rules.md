@@ -24,7 +24,7 @@ and only rules that name no superuser are refused. The way back in is a node's f
 
 - **No cache.** It would let people in during an outage, but also those who were just disabled. A login costs one connection and one or three requests.
 - **The search's password is a file of the node.** In the rules it would be in every dump, and in each place that shows a statement. PostgreSQL's option for it is refused, and a statement that names it is shown without its text.
-- **`ldap3` without its TLS.** That feature brings nine more crates, with a second parser of certificates. The node makes the TLS connection itself, and hands the crate one end of a pair of sockets.
+- **`ldap3` without its TLS.** That feature brings nine more crates, with a second parser of certificates. The node makes the TLS connection itself. At first the crate also read the answers, through a pair of sockets. [That could end a node](bugs/directory-nonsense.md), so now it only encodes requests.
 - **At most 64 connections to it for each node,** so that a directory that hangs can't use up the descriptors.
 
 Tests: cluster `login_rules`, `directory` (against OpenLDAP), and `switchovers`.

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use rustls::pki_types::ServerName;
 
 const PLACEHOLDER: &str = "$username";
+/// A filter is parsed and encoded by recursion.
+const MAX_FILTER_PARTS: usize = 100;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ldap {
@@ -60,6 +62,9 @@ impl Ldap {
                 });
                 if !filter.contains(PLACEHOLDER) {
                     return Err(format!("ldapsearchfilter lacks {PLACEHOLDER}"));
+                }
+                if filter.matches('(').count() > MAX_FILTER_PARTS {
+                    return Err(format!("ldapsearchfilter has over {MAX_FILTER_PARTS} parts"));
                 }
                 ldap3::parse_filter(filter_for(&filter, "name"))
                     .map_err(|_| "the filter of the search is malformed")?;

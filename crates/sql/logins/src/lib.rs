@@ -5,6 +5,7 @@
 //!
 //! **Invariant: the rules hold no password.** So they can be logged, shown and dumped like any other setting.
 
+mod conversation;
 mod directory;
 mod ldap_options;
 mod parse;

@@ -161,6 +161,7 @@ mod tests {
     #[test]
     fn what_is_not_understood_is_refused_with_its_line() {
         let ldap = "host all all all ldap ldapserver=a";
+        let deep = format!("{}(uid=$username){}", "(!".repeat(80_000), ")".repeat(80_000));
         for (line, words) in [
             ("host all all all trust", "the method \"trust\""),
             ("host all all 10.0.0.1 md5", "needs the length"),
@@ -177,6 +178,7 @@ mod tests {
             (&format!("{ldap} ldaptls=1 ldapbasedn=o=b ldapprefix=uid="), "no option ldapprefix"),
             (&format!("{ldap} ldaptls=1 ldapbasedn=o=b ldapsearchfilter=(uid=ann)"), "$username"),
             (&format!("{ldap} ldaptls=1 ldapbasedn=o=b ldapsearchfilter=(uid=$username"), "filter"),
+            (&format!("{ldap} ldaptls=1 ldapbasedn=o=b ldapsearchfilter={deep}"), "100 parts"),
             ("host all ldap ldapserver=a ldapbindpasswd=hush", "--ldap-password-file"),
         ] {
             let message = Rules::parse(&format!("\n{line}")).unwrap_err().message.clone();

@@ -1,7 +1,8 @@
 //! Logins by LDAP, against OpenLDAP's server.
 
 use std::fs::{self, Permissions};
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -245,9 +246,36 @@ fn payments_go_on_while_the_directory_is_down() {
     assert!(complaint(&cluster, 1, ANN).contains(UNAVAILABLE));
 
     slapd.run();
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let ports = [slapd.ports.first + 2, silent.local_addr().unwrap().port(), slapd.ports.first];
     let servers = ports.map(|port| format!("localhost:{port}")).join(" ");
     ask_for_staff(&cluster, &format!("ldapserver=\"{servers}\" ldaptls=1 {SIMPLE}"));
     expect(&cluster, ANN, "");
+}
+
+/// Anyone on the path can write the answer to StartTLS.
+#[test]
+fn nonsense_from_a_server_only_sends_the_login_to_the_next() {
+    let slapd = Slapd::start();
+    let (cluster, babbler) = (slapd.cluster(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = [babbler.local_addr().unwrap().port(), slapd.ports.first];
+    let servers = ports.map(|port| format!("localhost:{port}")).join(" ");
+    ask_for_staff(&cluster, &format!("ldapserver=\"{servers}\" ldaptls=1 {SIMPLE}"));
+    let open = &mut cluster.connect(0);
+    let level = |within: u32| [0x30, 0x84].into_iter().chain((6 * within).to_be_bytes());
+    let nested = Vec::from_iter((0..2_000_000).rev().flat_map(level));
+    let in_latin_1 = b"\x30\x0d\x02\x01\x01\x78\x08\x0a\x01\x34\x04\0\x04\x01\xe9";
+    for answer in [&nested[..], b"\x30\0", in_latin_1, b"HTTP/1.1 400 Bad Request\r\n\r\n", b""] {
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let (mut node, _) = babbler.accept().unwrap();
+                assert_ne!(node.read(&mut [0; 100]).unwrap(), 0);
+                // The node need not read it all.
+                _ = node.write_all(answer);
+            });
+            assert_eq!(complaint(&cluster, 0, ANN), "");
+        });
+    }
+    assert_eq!(rows(open, "SELECT 1"), ["1"]);
+    assert!(!logs_of(&cluster).contains("panicked"));
 }
