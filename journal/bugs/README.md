@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 935: 906 fixed, 9 refused, 7 left, 13 no bug.
+Of 937: 908 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -27,6 +27,7 @@ Of 935: 906 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A node with a bare command line admitted cleartext from other machines](bare-node-admitted-cleartext.md) | fixed |
 | security | [Confined code read its caller's cursors](confined-code-reads-its-callers-cursor.md) | fixed |
 | security | [A dropped role's console login worked while no node answered](console-login-outlived-its-role.md) | fixed |
+| security | [A directory's malformed answer ended the node, or admitted the login](directory-nonsense.md) | fixed |
 | security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
@@ -615,6 +616,7 @@ Of 935: 906 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
+| promise | [A rotation of the secret made `tidepool check` report pages that can't be read](check-during-a-rotation.md) | fixed |
 
 ## plans
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidepool_base::{PageId, StoreId};
-use tidepool_net::Link;
+use tidepool_net::{Link, NetError};
 use tidepool_server::Operator;
 use tidepool_store_client::protocol::{
     self, Call, MapNews, Outcome, PageCopy, Reply, Request, Response, Ticket,
@@ -43,6 +43,7 @@ pub(crate) struct Stores<'a> {
 enum Answer {
     Copies(Vec<(Ticket, Response)>),
     NewerMap(Arc<StoreMap>),
+    Closed(NetError),
 }
 
 impl<'a> Stores<'a> {
@@ -58,17 +59,14 @@ impl<'a> Stores<'a> {
     }
 
     async fn call_holders(&mut self, findings: &mut Findings) {
-        let dial = async |store: StoreId| {
-            let mut dialer = self.operator.store_dialer(Operator::visitor(), store, Lane::Page);
-            (store, timeout(PATIENCE / 5, dialer.dial()).await)
-        };
+        let dial = async |store: StoreId| (store, dial(self.operator, store).await);
         let holders =
             self.map.placements(Lane::Page).iter().flat_map(|placement| placement.holders());
         for (store, link) in join_all(holders.filter(|it| self.called.insert(*it)).map(dial)).await
         {
             match link {
-                Ok(link) => self.links.push((store, link)),
-                Err(_) => findings.problems.push(format!("store {store} does not answer")),
+                Some(link) => self.links.push((store, link)),
+                None => findings.problems.push(format!("store {store} does not answer")),
             }
         }
     }
@@ -86,7 +84,7 @@ impl Copies for Stores<'_> {
     ) -> Vec<Vec<(StoreId, PageCopy)>> {
         loop {
             self.calls += 1;
-            let (map, number) = (self.map.clone(), self.calls);
+            let (map, number, operator) = (self.map.clone(), self.calls, self.operator);
             let answers = join_all(self.links.iter_mut().map(async |(store, link)| {
                 let is_held = |page| {
                     map.placements(Lane::Page)[map.slice_of_page(page)].seat_of(*store).is_some()
@@ -94,9 +92,10 @@ impl Copies for Stores<'_> {
                 let held = (0..).zip(pages).filter(|(_, page)| is_held(**page));
                 let read =
                     |(index, &page)| (Ticket(index), Request::ReadPage { page, with_bytes: true });
-                let answer =
-                    timeout(PATIENCE, call((*store, link), number, &map, held.map(read).collect()))
-                        .await;
+                let redial = dial(operator, *store);
+                let calling =
+                    call_or_redial((*store, link), redial, number, &map, held.map(read).collect());
+                let answer = timeout(PATIENCE, calling).await;
                 (*store, answer.unwrap_or(Err("does not answer".into())))
             }))
             .await;
@@ -115,6 +114,9 @@ impl Copies for Stores<'_> {
                     }
                     Ok(Answer::NewerMap(newer)) if newer.succeeds(&self.map) => self.map = newer,
                     Ok(Answer::NewerMap(_)) => {}
+                    Ok(Answer::Closed(error)) => {
+                        failures.push((store, format!("does not answer: {error}")))
+                    }
                     Err(why) => failures.push((store, why)),
                 }
             }
@@ -134,6 +136,29 @@ impl Copies for Stores<'_> {
     }
 }
 
+async fn dial(operator: &Operator, store: StoreId) -> Option<Link> {
+    let mut dialer = operator.store_dialer(Operator::visitor(), store, Lane::Page);
+    timeout(PATIENCE / 5, dialer.dial()).await.ok()
+}
+
+/// A link that ends says nothing about the store. A rotation of the secret ends them all.
+async fn call_or_redial(
+    (store, link): (StoreId, &mut Link),
+    redial: impl Future<Output = Option<Link>>,
+    number: u64,
+    map: &Arc<StoreMap>,
+    requests: Vec<(Ticket, Request)>,
+) -> Result<Answer, String> {
+    let answer = call((store, link), number, map, requests.clone()).await?;
+    if matches!(answer, Answer::Closed(_))
+        && let Some(fresh) = redial.await
+    {
+        *link = fresh;
+        return call((store, link), number, map, requests).await;
+    }
+    Ok(answer)
+}
+
 async fn call(
     (store, link): (StoreId, &mut Link),
     number: u64,
@@ -149,7 +174,9 @@ async fn call(
     let (owed, began) = (BTreeSet::from_iter(settled.map(|(slice, _)| slice)), Instant::now());
     loop {
         link.sender.send(&protocol::encode(&call, 0));
-        link.receiver.receive().await.map_err(|error| format!("does not answer: {error}"))?;
+        if let Err(error) = link.receiver.receive().await {
+            return Ok(Answer::Closed(error));
+        }
         let frame = link.receiver.next_frame().expect("a frame has arrived");
         let Reply { outcome, map, .. } =
             protocol::decode(frame).map_err(|error| format!("cannot be understood: {error}"))?;
@@ -179,13 +206,16 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_store_that_abstains_or_leaves_out_a_slice_for_a_moment_is_asked_again() {
+    async fn a_store_that_hangs_up_abstains_or_leaves_out_a_slice_for_a_moment_is_asked_again() {
         let slices = Lane::ALL.map(|_| vec![Placement::founded_on([StoreId(0)])]);
         let map = Arc::new(StoreMap { slices, ..StoreMap::default() });
         let secret = Secret::new(&[b'x'; 64]).unwrap();
         let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
         let (address, greeting) =
             (listener.address().to_string(), Greeting::anonymous(Service::Admin));
+        let (ended, hangs_up) =
+            tokio::join!(connect(&address, &secret, greeting), listener.accept());
+        drop(hangs_up);
         let (link, store) = tokio::join!(connect(&address, &secret, greeting), listener.accept());
         let served = |seats: &[_], responses| Outcome::Served {
             slice_count: 1,
@@ -203,7 +233,8 @@ mod tests {
             let reply = Reply { number, oldest_owed, map: MapNews::of(&map, 0), progress, outcome };
             store.sender.send(&protocol::encode(&reply, 0));
         }
-        let answer = call((StoreId(0), &mut link.unwrap()), 0, &map, Vec::new()).await;
+        let (ended, redial) = (&mut ended.unwrap(), async { link.ok() });
+        let answer = call_or_redial((StoreId(0), ended), redial, 0, &map, Vec::new()).await;
         assert!(matches!(answer, Ok(Answer::Copies(copies)) if copies.len() == 1));
     }
 }
