@@ -61,3 +61,28 @@ The aim was a loss under 20%. To get there, a commit would have to ask for its t
 With 100 and 1,500 clients the first took 1,004 and 1,007 a second, at the limit of the cores.
 
 **Not built.** A transaction that draws twice after its increments, or adds twice to one row, takes its rows for itself. A ledger with a serial on both its transfers and its entries gains only if they come before the updates.
+
+## From 6 machines to 48
+
+**The question.** With `lazy`, does a ledger that sends a statement at a time gain 1.7 times for each doubling of the nodes, with no timeout, and reach 150,000 transfers a second?
+One machine ends at 35,000, with its cores full. The cluster starts with 6 nodes, and is doubled only while the answer is open.
+
+**No.** Each row is one run of 60 s on a new cluster, with 10 million accounts, plain `bigserial` ids, and 300 clients for each node that send as fast as they are answered. Nodes had 8 cores and 4 threads.
+The build was `115b9890` in the quick profile, so before the mends for deadlocks. Every audit passed, and no client met its timeout of 10 s for a statement. The runs took about 60 core-hours.
+
+| Nodes | Stores | A second | Worst second | p50, p99, longest, ms | Retries | Waits for locks, the sequence, the commit, the log, ms | Nodes' µs |
+|---|---|---|---|---|---|---|---|
+| 6 | 3 | 25,646 | 16,000 | 66, 139, 368 | 0 | | |
+| 12 | 3 | 40,790 (×1.59) | 36,389 | 80, 207, 563 | 0 | 21, 14, 5, 13 | 597 |
+| 24 | 6 | 63,852 (×1.57) | 30,684 | 98, 309, 5,255 | 1,344 | 28, 21, 13, 14 | 679 |
+| 48 | 6 | 72,565 (×1.14) | 14,556 | 153, 756, 14,451 | 32,321 | 47, 41, 21, 17 | 872 |
+
+The default did 8,000 to 11,000 at all these sizes in release 0.4, on smaller nodes. It was not run beside these, and nor was the null program. Five machines' records were too large to fetch.
+
+**No queue grew, and the shards were never busy:** the median ran 35 to 49% of the time. So the clients' number and the waits set the rate, and more clients might have raised it.
+
+- **The sequence.** Its wait was two to five loaded round trips, and grew with the cluster. Each draw goes to the coordinator, whose machine also serves clients. That its tunnel is the limit is a guess.
+- **Demotions.** On 48 nodes there were 13 or more in the run, of machines that lost half their time to other tenants, and evictions too. An epoch began every 3 s or so, and closed the cluster for 64 to 400 ms.
+  Each also ends all ranks, which is the likely cause of the retries. The best seconds between them had 97,000.
+
+**Next:** let drawers register again in a new epoch, and demote a node that is half as fast without an epoch for each change. Then offer a rate, beside the null program with `-k 5`.
