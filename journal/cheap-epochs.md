@@ -32,6 +32,7 @@ A share in proportion to a node's speed was not built: a transfer waits for the 
 It now lists first, and sends a page along with such an answer.
 In two further runs the longest wait was 0.54 and 0.69 s. They were closed for 4.9 ms, and for 99: the node may be stopped between the two barriers, and both still wait for it.
 
-**`demoted-large-cache` has no result yet,** so the closure with 7 GiB in each cache is not measured. It loads ten times the history of [`killed-uncached`](lazy-replay.md), whose load took 230 s on a busy host.
+**With 7 GiB in each cache,** and 300 million generated transfers, `demoted-large-cache` ran once as 3x1. Its five epochs closed the other nodes for 4.1, 3.5, 2.2, 1.3 and 2.7 ms, and the audit passed.
+The longest wait was 0.9 s, around the demotion.
 
 **Later.** The switch for the old listing was deleted. A cache that one step covers is still listed at once, and a fifth of the simulator's seeds run so.

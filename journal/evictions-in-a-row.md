@@ -37,4 +37,8 @@ The same pauses at 20,000 transfers a second, with release builds on 32 cores, t
 | p99 in the last second that had commits | 6.4, 3.9, 1.7 s | 2.8, 1.3, 1.1 s |
 
 **Open.** The eighth recovery still costs two to three times the first. By then nodes are evicted for the second time, and sit out a probation, so fewer
-carry the load and each death takes a larger share. That is inferred, and not traced. On the four shared cores some clients waited 7 s. No run lasted ten minutes.
+carry the load and each death takes a larger share. That is inferred, and not traced. On the four shared cores some clients waited 7 s. 
+
+**Ten minutes.** `evictions-in-a-row` ran for 600 s as 5x1 on six cores, once, with `late_installs` on. Through 237 evictions it did 5,997 of the 6,000 offered a second, and its audit passed.
+Recoveries don't add up. The first eight closed the cluster for 34 to 178 ms, and the last eight for 30 to 125. The replay took about 30,000 writes a second in the first two minutes, and 42,000 to 44,000 in the last five.
+But other benchmarks shared the machine at first, while its host kept a third of the time. The rate then fell to 64% for 50 s, and clients waited up to 35 s until that backlog was gone. In the last five minutes the whole rate was kept.

@@ -49,3 +49,9 @@ The p99 of the worst second was 341 to 383 ms at the first eviction and 483 to 5
 **At full size, the goal is still not shown.** `benchmarks/run killed-uncached --shape 3x1 --no-system-calls` ran once at `d277e0fb`, alone on 32 cores. The host was busy: the cores waited 161 s for it in a run of 323 s, and it kept 6% of the measured time.
 The cluster was closed for 145 ms, 64 transfers were unknown, and the audit passed. But it served only 6,400 to 8,200 of the 12,000 offered a second *before* the death, with a p99 of 1.8 to 2.4 s.
 The death's second had 2,626, the next four about 5,000, and the longest wait grew to 8.5 s. So the waits measure a backlog. The load alone takes 230 s; try again at a lower rate.
+
+**Again, with generated history,** one run as 3x1, with `late_installs` on. It carried the 12,000 a second at a p99 of 24 ms. The death closed the cluster for 167 ms, where 100 are wanted.
+The two survivors then did 7,400 to 8,900 a second for eight seconds, and 11,000 to 12,000 after that, so **95% was not back in 2 s.** At about 200 µs a transfer, that rate is all that two threads can do.
+A run at 8,000 on six cores, of which the host kept 30%, was behind before the death. The case needs more nodes, on a quiet host.
+
+**After a rollout** every cache is empty (`rollout-uncached`, one run). The longest wait was 0.98 s. The next second had 94% of the 12,000 offered, and the backlog was gone 9 s after the pause.

@@ -12,7 +12,7 @@ The case is `history-uncached` at an eighth of its size: 3 nodes with 8 MiB each
 | 0.35 | The outlines had outgrown their third of the cache, and any of them was dropped | They take the room of pages that are used once. One that has never served goes first |
 | 0.07 | After a split, a stale route led to the left half, which was read only to find its right link | The outline has that link |
 | 0.06 | Splits: the leaf, its new half and its parent | None |
-| 0.03 | The limit of deltas | `folded_deltas` |
+| 0.03 | The limit of deltas | Folding, which was deleted again |
 
 So reads double in a long run because history grows, and the cache does not. An eighth of the leaves of the history itself had outlines with filters, which no insert would ever use.
 
@@ -29,14 +29,32 @@ So reads double in a long run because history grows, and the cache does not. An 
 |---|---|
 | Stores apply deltas to images, as Aurora's do | They would need the pages' format, the horizon and the rules for intents, in two releases at once. One version would no longer be the same bytes everywhere |
 | No limit, and no folding | A leaf takes about 130 entries before it splits. The index would hold 2.7 times as many pieces, and a read would fetch as many |
-| **Stores join small deltas as the next one comes** | A delta that adds a row is hardly larger than that row in an image. It is the record that the cleaner already writes, so no stored form changes |
+| Stores join small deltas as the next one comes (built) | A delta that adds a row is hardly larger than that row in an image. It is the record that the cleaner already writes, so no stored form changes |
 
-Sixteen deltas are joined if they are in memory. Otherwise a write waits for the disk at 80 pieces. Each of three stores then reads what one did before.
+Sixteen deltas were joined if they were in memory, and otherwise at 80 pieces. **It did not pay, and was deleted** (the commit "Delete the folding of deltas").
+It spared about 2% of the reads. In another's pair of runs of 70 s, reads for a row fell from 0.012 to 0.010, and the stores wrote 13% more. The last two rows above, and the run below, still had it.
 
 ## Cleaning
 
 Cleaning began when the files were 1.3 times the live data, on any disk. History that never changes shares its segments with deltas that soon die, so the cleaner moved more than the nodes wrote.
 The files may now grow to 1.8 times, but only into a quarter of the free space. A disk that fills is cleaned as before. Separate segments for cold data [would upset the order of a replay](store-cleaning.md).
+
+## Ten minutes
+
+**The goal of 85% is missed: it is 66%, and 63% in the last three minutes.** `history-steady` and `history-cached` ran at the same time for 570 s, at half their size, each as 12x1 on 13 cores of one machine.
+They shared its disk, which favours the ratio. The host kept 16% of the time, and the build had no link-time optimization. It is one run, and both audits passed. The old code did not run beside it.
+
+| | Cached | Beyond the caches |
+|---|---|---|
+| A second: in all; in the last three minutes | 19,701; 21,600 | 13,029; 13,700 |
+| CPU for a transfer, µs: nodes; stores | 390; 61 | 515; 177 |
+| Page reads; deltas | 0; 0.93 | 0.90; 1.91 |
+| Bytes of pages that three stores wrote; of them, cleaning | 1,210; 200 | 1,850; 510 |
+| Commits that kept their early timestamp | 99% | 17% |
+
+The rate did not fall with time. Reads rose from 0.85 a transfer to 1.02, and cleaning to about 970 bytes. The machine was slow, so the history grew only from four times the caches to about seven and a half.
+
+What is left is a read of the disk for each old row of a statement, twice the deltas, and a second trip for most timestamps. Why those are lost was not traced. Early draws are rationed once one in sixteen is wasted, so start there.
 
 ## What failed
 

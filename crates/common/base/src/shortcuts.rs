@@ -91,9 +91,6 @@ shortcuts! {
     EarlyTimestamps = early_timestamps, ON, Live;
     /// An evicted leaf leaves an outline, and takes blind writes without being read.
     HollowPages = hollow_pages, ON, Live;
-    /// Such a leaf takes deltas until it is full, and the stores join them. That spares reads and images where history outgrows the caches.
-    /// It is off until someone other than its author has tried to break it. See `journal/steady-state.md`.
-    FoldedDeltas = folded_deltas, OFF, Live;
     /// A busy tail is split before its rows come.
     SplitTails = split_tails, ON, Live;
     /// A shard grants shared locks itself, under its copy of the page.

@@ -30,8 +30,6 @@ use crate::site::Site;
 
 /// A page that has this much in loose versions is busy enough to be cached whole.
 const MAX_LOOSE_BYTES: usize = 8 << 10;
-/// The stores join small deltas, so a hollow page may have this many times the usual number.
-const FOLDED_PER_DELTA: u32 = 16;
 /// About as much memory as a few pages have.
 const MAX_DROPPED_PER_STEP: usize = 256;
 
@@ -221,12 +219,9 @@ impl Owned {
                 // A version here may be the replay of one that the whole page has forgotten.
                 let is_vacant = |leaf: &Leaf| leaf.is_vacant(&KeyRange::only(key.clone()));
                 let keys = hollow.keys.as_deref().filter(|_| page.leaf().is_some_and(is_vacant));
-                // An image would be little smaller than deltas that only add rows, and `has_room` bounds those.
-                let takes_delta = stored.has_room_for_delta(config, id)
-                    || stored.takes_deltas
-                        && stored.deltas < FOLDED_PER_DELTA * config.deltas_per_image
-                        && Shortcut::FoldedDeltas.is_on();
-                needs_no_rows(action, keys) && locks.is_free(key) && takes_delta
+                needs_no_rows(action, keys)
+                    && locks.is_free(key)
+                    && stored.has_room_for_delta(config, id)
             }
             Action::Install { key, change: Change::Put(row), .. } => {
                 has_room(Leaf::size_of_row(key, row))

@@ -1,6 +1,5 @@
 //! A write that asks nothing of its leaf does not make the node read it.
 
-use tidepool_base::shortcuts::{Shortcut, Shortcuts};
 use tidepool_base::switches::Marks;
 use tidepool_protocol::{Premise, Reply, Write};
 
@@ -54,22 +53,6 @@ fn a_leaf_that_is_never_read_still_splits() {
     cluster.rest();
     assert!(cluster.stored_leaves_and_bequests().0 > leaves * 5 / 4);
     assert_eq!(sum(&mut cluster, 2), 2000);
-}
-
-#[test]
-fn a_leaf_is_not_read_for_the_number_of_its_deltas() {
-    let reads_with = |is_folded| {
-        let _switch = Shortcuts::current().with(Shortcut::FoldedDeltas, is_folded).set_for_thread();
-        let mut cluster = large_index_with(|cache| cache.deltas_per_image = 2);
-        insert_all_over(&mut cluster, 0);
-        let reads = cluster.count(|it| it.cache.store_reads);
-        (1..10).for_each(|offset| insert_all_over(&mut cluster, offset));
-        let reads = cluster.count(|it| it.cache.store_reads) - reads;
-        assert_eq!(sum(&mut cluster, 2), 400);
-        reads
-    };
-    let (folded, unfolded) = (reads_with(true), reads_with(false));
-    assert!(2 * folded < unfolded, "{folded} reads against {unfolded}");
 }
 
 #[test]

@@ -6,16 +6,13 @@
 //!
 //! Each piece is a read of the disk, with two exceptions. An empty delta, which every split leaves
 //! behind, has an empty payload. And while nodes read pages, small deltas stay in memory.
-//!
-//! A leaf of an index may take hundreds of deltas without being read. So a write *folds* those before it.
-//! **Invariant.** Folding changes no byte of a page and no version, so each store does it when it likes.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 use tidepool_base::storage::PageVersion;
-use tidepool_base::{Incarnation, PageId, Shortcut, TreeId, mark, planted};
+use tidepool_base::{Incarnation, PageId, TreeId};
 use tidepool_store_client::Slice;
 use tidepool_store_client::protocol::{PageCopy, Piece, Request, Response};
 
@@ -36,14 +33,9 @@ const PAGES_PER_SECTION_VISIT: usize = 128;
 /// A page that a node reads has its deltas joined if that took more reads of the disk than this,
 const MAX_PIECES_READ: usize = 2;
 /// or if it is in more pieces than this, wherever they are.
-const MAX_PIECES: usize = 32;
+const MAX_PIECES: usize = 16;
 /// But not into a batch of this size: the reads of a recovery are not to wait for so much writing.
 const MAX_JOINING_BYTES: usize = 128 << 10;
-/// A write folds so many small deltas, if they are in memory.
-const FOLDED_PIECES: usize = 16;
-const SMALL_PIECE_BYTES: usize = 256;
-/// If not, it waits for the disk once the page has so many pieces. One that is cached whole gets an image sooner.
-const LONG_CHAIN: usize = 80;
 
 const MAX_KEPT_DELTA_BYTES: usize = 2 << 10;
 /// Where all pages in use stay in the nodes' caches, copies of deltas would be a waste. So each read
@@ -102,21 +94,6 @@ fn position_after(
     None
 }
 
-/// The deltas that a further one should fold first.
-fn run_to_fold<'chain>(journal: &Journal, chain: &'chain [Location]) -> Option<&'chain [Location]> {
-    let deltas = chain.get(1..).filter(|it| it.len() >= FOLDED_PIECES)?;
-    let run = &deltas[deltas.len() - FOLDED_PIECES..];
-    let is_cheap = || {
-        run.iter().all(|piece| piece.size_bytes() < SMALL_PIECE_BYTES)
-            && !run.iter().any(|piece| journal.is_only_on_disk(*piece))
-    };
-    match chain.len() {
-        _ if journal.is_short() || !Shortcut::FoldedDeltas.is_on() => None,
-        LONG_CHAIN.. => Some(deltas),
-        _ => is_cheap().then_some(run),
-    }
-}
-
 impl Pages {
     pub fn new(config: &Config) -> Pages {
         Pages { index: Index::new(config), is_suspicious: false, deltas_to_keep: 0, losses: 0 }
@@ -156,21 +133,6 @@ impl Pages {
     pub(super) fn drop_trees(&mut self, journal: &mut Journal, trees: &TreeSet) {
         if let Some(news) = self.index.drop_trees(trees) {
             journal.note(&Record::TreeRangesDropped(news));
-        }
-    }
-
-    /// Before a delta, so that a peer which misses only that can still fetch it alone.
-    fn fold(&mut self, journal: &mut Journal, id: PageId) {
-        let Some(page) = self.index.page(journal, id) else { return };
-        let run = run_to_fold(journal, &page.pieces).map(Chain::from_slice);
-        if let Some(run) = run.filter(|run| run.iter().all(|piece| journal.is_at_hand(*piece))) {
-            mark!(store_folds_deltas);
-            if planted!(fold_loses_a_delta) {
-                let heading = (self.index.page(journal, id).expect("it is held").version, 1);
-                self.replace_run(journal, id, &run[..1], heading, &[]);
-                return self.rewrite(journal, id, &run[1..]);
-            }
-            self.rewrite(journal, id, &run);
         }
     }
 
@@ -347,16 +309,8 @@ impl Contents for Pages {
     }
 
     fn locate(&mut self, journal: &mut Journal, request: &Request, wanted: &mut Vec<Location>) {
-        match *request {
-            Request::ReadPage { page, with_bytes: true } => {
-                wanted.extend(self.index.page(journal, page).into_iter().flat_map(|it| &it.pieces));
-            }
-            Request::WritePage { page, piece: Piece { base: Some(_), .. }, .. } => {
-                let chain = self.index.page(journal, page).map(|it| &it.pieces);
-                let chain = chain.filter(|it| it.len() >= LONG_CHAIN);
-                wanted.extend(chain.and_then(|it| run_to_fold(journal, it)).unwrap_or_default());
-            }
-            _ => {}
+        if let Request::ReadPage { page, with_bytes: true } = *request {
+            wanted.extend(self.index.page(journal, page).into_iter().flat_map(|it| &it.pieces));
         }
     }
 
@@ -411,13 +365,12 @@ impl Contents for Pages {
                     false => self.summary(journal, page),
                 })
             }
-            Request::WritePage { page, piece, .. } => {
-                if piece.base.is_some() {
-                    self.fold(journal, page);
-                }
-                let is_held = self.write(journal, page, &piece);
-                self.is_suspicious |= !is_held;
-                if is_held { Response::Done } else { Response::Lacking }
+            Request::WritePage { page, piece, .. } if self.write(journal, page, &piece) => {
+                Response::Done
+            }
+            Request::WritePage { .. } => {
+                self.is_suspicious = true;
+                Response::Lacking
             }
             Request::DropTree { tree } => {
                 if self.index.drop_tree(tree) {

@@ -217,11 +217,6 @@ impl Journal {
         self.is_synced(location) && !location.is_empty() && self.kept.get(location).is_none()
     }
 
-    /// Whether [`Journal::read`] would not wait for it.
-    pub fn is_at_hand(&self, location: Location) -> bool {
-        !self.is_only_on_disk(location) || self.fetched.payload(location).is_some()
-    }
-
     /// Whether a location that was written down earlier lies in what the journal now has.
     pub fn covers(&self, location: Location) -> bool {
         let length = match self.segments.get(&location.segment) {

@@ -1,8 +1,6 @@
 //! Writing and reading images and deltas.
 
-use tidepool_base::shortcuts::{Shortcut, Shortcuts};
 use tidepool_base::storage::{StorageCommand, StorageEvent, StoredPage};
-use tidepool_base::switches::{Marks, Planted};
 use tidepool_store_client::Lane;
 
 use crate::cluster::{A, B, C, Cluster, Weather, delta, image, node, page, version};
@@ -22,38 +20,6 @@ fn a_page_is_its_image_and_its_deltas() {
         let read = cluster.ask(2, StorageCommand::ReadPage { page: page(0) });
         assert_eq!(read, StorageEvent::PageRead { page: page(0), stored });
     }
-}
-
-/// Each store folds at moments of its own, from memory or from its disk, and one misses a stretch.
-#[test]
-fn folded_deltas_are_the_same_page_on_every_store() {
-    let is_whole = |is_read_at_first: bool, gone| {
-        let _on = Shortcuts::current().with(Shortcut::FoldedDeltas, true).set_for_thread();
-        let (marks, mut cluster, mut text) = (Marks::start(), Cluster::new(), "image".to_owned());
-        cluster.save(1, image(0, 1, &text));
-        (0..if is_read_at_first { 30 } else { 0 }).for_each(|it| _ = cluster.read(1, it % 3));
-        for counter in 2..=300 {
-            match counter {
-                100 => cluster.crash(C),
-                130 => cluster.boot(C),
-                _ => {}
-            }
-            let change = if counter % 7 == 0 { String::new() } else { format!("+{counter}") };
-            cluster.save(1, delta(0, counter, &change));
-            text += &change;
-        }
-        cluster.await_ready();
-        assert!(marks.count("store_folds_deltas") >= 6);
-        cluster.stores().into_iter().for_each(|store| cluster.boot(store));
-        cluster.await_ready();
-        cluster.crash(gone);
-        cluster.read(2, 0) == text
-    };
-    for gone in [A, B, C] {
-        assert!(is_whole(false, gone) && is_whole(true, gone));
-    }
-    let _bug = Planted::new("fold_loses_a_delta");
-    assert!(!is_whole(false, C));
 }
 
 #[test]

@@ -13,8 +13,7 @@ use rand::seq::IndexedRandom;
 use tidepool_base::storage::{
     LogIndex, PageVersion, PageWrite, StorageCommand, StorageEvent, StoredPage,
 };
-use tidepool_base::switches::Marks;
-use tidepool_base::{Epoch, Incarnation, PageId, Shortcut, Shortcuts};
+use tidepool_base::{Epoch, Incarnation, PageId};
 use tidepool_store::Party;
 use tidepool_store_client::Lane;
 
@@ -465,9 +464,7 @@ fn nor_if_the_disks_take_their_time_and_finish_in_any_order() {
 }
 
 #[test]
-fn nor_if_the_stores_fold_long_chains_of_deltas() {
-    let _on = Shortcuts::DEFAULT.with(Shortcut::FoldedDeltas, true).set_for_thread();
-    let marks = Marks::start();
+fn nor_if_pages_have_long_chains_of_deltas() {
     let run = |seed: u64| {
         let mut run = Run { has_long_chains: true, ..Run::new(seed) };
         run.cluster.disk_speed = [None, Some(40)][seed as usize / 8 % 2];
@@ -475,8 +472,6 @@ fn nor_if_the_stores_fold_long_chains_of_deltas() {
         run.run(seed);
     };
     assert_eq!(Vec::from_iter(failing_seeds(run)), []);
-    println!("{} folds", marks.count("store_folds_deltas"));
-    assert!(marks.count("store_folds_deltas") > 100);
 }
 
 /// A store's disk goes back to the state in which it once booted beside another's bad one.
