@@ -4,7 +4,8 @@
 We reproduced it on four cores, with a namespace for each process and `tbf` on both directions of each link: 6 nodes, 3 stores, 200 Mbit/s, and 18 COPYs of 50,000 rows at a time.
 The first run evicted a sound node, and was closed for 17 s.
 
-**Wrong guess:** that leases queued behind pages. They have links of their own, and no node was evicted for its lease.
+We expected leases that queue behind pages. **They do, and that is not fixed,** but no lease ran out for good. With 8 nodes and queues of 600 ms in the network, nodes were without a lease for a second or more in every run of the new build.
+Leases have links of their own, but share that queue. Bulk would have to be paced by the leases' round trip. A longer lapse could still evict a node.
 
 ## The silence
 
@@ -16,7 +17,8 @@ A COPY's commit is one call of 4.5 MB. A node allowed a second for a reply, and 
 | Cut entries into small calls | A store would have to keep half an entry, which changes its protocol and its journal |
 | **Ask TCP whether bulk is moving** (`net/src/congestion.rs`) | It costs nothing until a reply is 250 ms late. A store that hangs stops reading, and a path that passes only small packets moves no bulk |
 
-With 8 nodes and stores at 150 Mbit/s, two runs each: before, 37 and 39 reports of a missing quorum, and an eviction in both; after, none.
+With 8 nodes and stores at 150 Mbit/s, four runs each: before, 7 to 39 reports of a missing quorum, and an eviction in three; after, neither.
+One of the later runs still had a commit of unknown outcome.
 Large frames and the input of COPY now also count as filling a node's link, so it is not demoted for them.
 
 ## The closure
