@@ -81,6 +81,7 @@ class Tidepool(Server):
         self.flags |= {key.replace("_", "-"): case.text(key) for key in ("stores", "cache_mib", "placement")}
         # Schedules time a node's handover from its SIGTERM, and the load's clients are no pool.
         os.environ.setdefault("TIDEPOOL_RETIRE_SECONDS", "0")
+        os.environ["TIDEPOOL_RELAY"] = case.text("relay")
         os.environ["TIDEPOOL_MAX_CONNECTIONS"] = case.text("max_connections")
         self.revive()
 

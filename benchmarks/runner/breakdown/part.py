@@ -93,7 +93,7 @@ class Part:
         self.work(phase, [*command, f"--endpoints={endpoints}", f"--jobs={COPIES_FOR_A_NODE * len(own)}"])
 
     def transfer(self, phase: Phase, flags: list[str]) -> None:
-        drain = [f"--drain-seconds={DRAIN_SECONDS}"] * all("--drain-seconds" not in it for it in flags)
+        drain = [f"--overtime-seconds={DRAIN_SECONDS}"] * all("--overtime-seconds" not in it for it in flags)
         if printed := self.work(phase, [*self.machine, "run", "--brief-audit", *drain, *flags]):
             phase.summary = json.loads(printed)
 

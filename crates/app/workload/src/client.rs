@@ -155,7 +155,7 @@ impl Client {
     /// Tries until the request has an outcome, or the run has been over for a whole timeout.
     async fn perform(&mut self, work: &Work, end: Instant) -> Outcome {
         let patience = Duration::from_secs(self.crew.options.timeout_seconds.into());
-        let drain = self.crew.options.drain_seconds.map(|it| Duration::from_secs(it.into()));
+        let drain = self.crew.options.overtime_seconds.map(|it| Duration::from_secs(it.into()));
         let last_call = end + drain.unwrap_or(2 * patience);
         let failing = work.mishap().filter(|it| !it.commits());
         let (mut may_have_committed, give_up) = (false, self.crew.options.give_up);

@@ -92,8 +92,8 @@ pub struct RunOptions {
     #[arg(long, env = "TIDEPOOL_GIVE_UP", value_name = "HOW")]
     pub(crate) give_up: Option<GiveUp>,
     /// How long clients still wait once the time is over [default: up to two timeouts]
-    #[arg(long, env = "TIDEPOOL_DRAIN_SECONDS")]
-    pub(crate) drain_seconds: Option<u32>,
+    #[arg(long, env = "TIDEPOOL_OVERTIME_SECONDS")]
+    pub(crate) overtime_seconds: Option<u32>,
     /// Audit only the transfers, for a bank whose accounts take minutes to read
     #[arg(long, env = "TIDEPOOL_BRIEF_AUDIT")]
     brief_audit: bool,
