@@ -26,6 +26,29 @@ The first version mended mishaps before the id's draw, but not after it: with a 
 Each rollback counted as a detour and took that trust away, so no one ever ranked. It now says nothing about the habit. So does a suspect after the draw, which is assumed missing without a look.
 The rollback's releases also left a trace on the pages, which cost others their early timestamps. It now keeps its rank's privilege of leaving none (`Request::ForgoRank`).
 
+Someone else then ran 40,000 racing cases, in which rows came, went and were funded under a mutex, and found no wrong answer. By reading they found one: two failed guards were looked at one after the other,
+so a commit in between could move the money from the second row to the first. An attempt may now have only one.
+
+## What it gains
+
+The benchmark `mishaps`: 6x1, 400 clients, round trips of 10 ms, one run of 20 s each. Four such runs shared a quiet machine of 32 cores. The rates count only commits, and every audit passed.
+The plain fixes are in both columns. Before them, the second row was 653 against 5,848, on another machine.
+
+| A tenth of the transfers have | A second (p99 in ms) | With `second_guesses` off |
+|---|---|---|
+| No mishap | 4,830 (131) | |
+| A sixth of the accounts is missing, so three tenths have that | 3,070 (216) | 1,708 (2,681) |
+| A missing account | 3,384 (490) | |
+| A missing branch | 4,112 (252) | |
+| An overdraft | 3,907 (241) | 2,595 (707) |
+| A duplicate key | 3,552 (212) | |
+| A missing parent | 3,114 (221) | |
+| Another error | 3,939 (211) | |
+| A ROLLBACK | 4,275 (168) | 1,963 (1,012) |
+
+The clients send as fast as they are answered, so a second run's own trips lower the rate too. But the median wait still rises from 80 ms to between 80 and 124, so **the others are not wholly spared.**
+Mixes with other spellings were not timed again.
+
 ## What is left
 
 These still have their rows to themselves: an error that a handler or a savepoint catches, a row that is sought by another unique key and is missing, a commit after a guard has failed behind an earlier increment,

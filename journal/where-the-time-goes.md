@@ -141,3 +141,28 @@ The wait for the sequence grew from 3.2 ms to 23.8, as a ranked draw is a trip t
 
 **The question.** Do 12 nodes carry 75,000 offered transfers a second with ordered ids, with a p50 and a p99 within 1.5 times the null program's? And is this build faster than `d6ca74a0` on the same machines?
 One machine can't say: its cores are full before that rate, once a delay is added, and its stand-in only imitates stolen time. The smallest cluster that can is 12 nodes of 4 cores, as in the first such run, with 3 stores and 4 loaders.
+
+**The answer: they carry it on nodes of 8 cores, at two to three times the null program's median, and no faster than `d6ca74a0`.** [Scaling](../docs/scaling.md#twelve-nodes-at-the-targets-rate) has each run. They took 41 core-hours.
+Nodes of 4 cores were too small for either build: their shards waited for a core a quarter of the time, behind the tunnels. So the cluster was exchanged for one of 8.
+
+| For a transfer, in the second pair of runs | This build | `d6ca74a0` |
+|---|---|---|
+| Wait for the accounts and the id, ms | 11.7 | 9.7 |
+| For the commit before its log; for the log | 12.7; 8.3 | 9.9; 7.3 |
+| A round trip beside it: typical, slowest 1% | 4.6, 36 | 4.7, 27 |
+| Nodes' CPU, µs; frames | 219; 2.8 | 220; 3.3 |
+| Commits with an early timestamp; forwarded ones | 95%; 0.1% | 62%; 12% |
+| Second runs | 0.38%, nearly all for lost ranks | 0.004% |
+
+The collapse of the last run did not come back. But the trips that the redesign saves don't show: with the target's skew few transfers meet, so `d6ca74a0` seldom made more than three either.
+Each of the three takes about twice the network's round trip, since it waits for the slowest of several owners, and for threads at both ends. **That factor is the gap to the null program.**
+This build had the longer median in all three pairs. The hosts also took more during each of its runs, so that does not prove a regression. One suspect is that a rank holds later commits for a slow machine's.
+
+## One machine, and the stand-in
+
+[Sizing](../docs/sizing.md#payday-on-one-machine) has the packaged build with 30 million accounts. At 150,000 a second the shards ran on 17.3 cores, the relay on 1, the stores on 2.2 and the clients on 3.4, and 6.4 were idle.
+So the p99 of 24 ms is not for want of cores. In five minutes at 100,000, one second had a p99 over 50 ms. In the second before it, the wait for the log rose by two fifths, and admission held transfers back for 6 s in all.
+The host took no time then, and nothing was cleaned, so we take it for one stall of the disk that all stores share.
+
+On `many-machines` for 60 s, the null program had a p50 and p99 of 20 and 44 ms, and `d6ca74a0` 62 and 301. This build fell behind, at 23,846 of 25,000 a second.
+It made 0.8 socket writes for a transfer, against 2.1, so it had probably taken to the relay, whose hop there costs the whole delay again. Separate machines never use it, so the case now turns it off.

@@ -13,6 +13,8 @@ pub enum Mishap {
     MissingAccount,
     /// It also updates a branch that is not there, after its record, and commits
     MissingBranch,
+    /// It reads the payer's new balance, after its record, and commits
+    ReadBack,
     /// It pays more than any account has
     Overdraft,
     /// After its record, it inserts a key that is taken
@@ -37,13 +39,16 @@ impl Mishap {
     }
 
     pub(crate) fn commits(self) -> bool {
-        matches!(self, Mishap::MissingAccount | Mishap::MissingBranch)
+        matches!(self, Mishap::MissingAccount | Mishap::MissingBranch | Mishap::ReadBack)
     }
 
     /// Whether a transfer with it must end so.
     pub(crate) fn explains(self, outcome: Result<(), &Error>) -> bool {
         let due = match self {
-            Mishap::MissingAccount | Mishap::MissingBranch | Mishap::Rollback => {
+            Mishap::MissingAccount
+            | Mishap::MissingBranch
+            | Mishap::ReadBack
+            | Mishap::Rollback => {
                 return outcome.is_ok();
             }
             Mishap::Overdraft => "23514",

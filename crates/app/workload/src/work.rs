@@ -153,7 +153,7 @@ async fn post(
         session.prepare(&[&LOCK_BALANCE, &SET_BALANCE]).await?;
     }
     if mishap.is_some() {
-        session.prepare(&[&OPEN_BRANCH, &NOTE_BRANCH, &DIVIDE, &ROLLBACK]).await?;
+        session.prepare(&[&OPEN_BRANCH, &NOTE_BRANCH, &DIVIDE, &READ_BALANCE, &ROLLBACK]).await?;
     }
     run!(&BEGIN, NOTHING);
     if let Some(key) = key {
@@ -179,6 +179,7 @@ async fn post(
     let branch = 1 + transfer.destination % BRANCHES;
     match mishap {
         Some(Mishap::MissingBranch) => run!(&ADD_TO_BRANCH, &[transfer.amount, -branch]),
+        Some(Mishap::ReadBack) => run!(&READ_BALANCE, &[transfer.source]),
         Some(Mishap::Duplicate) => run!(&OPEN_BRANCH, &[branch]),
         Some(Mishap::MissingParent) => run!(&NOTE_BRANCH, &[transfer.destination, -branch]),
         Some(Mishap::Error) => run!(&DIVIDE, &[0]),

@@ -129,9 +129,8 @@ shortcuts! {
     /// It also opens while some trees lack their newest writes, and only those trees wait. A death during a load then stops no other table
     /// for seconds.
     LateInstalls = late_installs, ON, Live;
-    /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does. Beside missing rows or refused
-    /// debits, busy rows keep several times their rate. It is off until someone other than its author has tried to break it. See `journal/second-guesses.md`.
-    SecondGuesses = second_guesses, OFF, Live;
+    /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does.
+    SecondGuesses = second_guesses, ON, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

@@ -59,6 +59,17 @@ fn a_booking_meets_a_draw_a_read_a_deadlock_and_an_eviction() {
 }
 
 #[test]
+fn a_second_run_guesses_again_among_ranks() {
+    for mark in [
+        "second_run_assumes_a_missing_row",
+        "second_run_sees_a_guard_fail",
+        "rollback_shares_its_rows",
+    ] {
+        assert_reached(mark, |seed| Shape::draw(seed, None).with_ranks());
+    }
+}
+
+#[test]
 fn a_handover_meets_an_eviction() {
     assert_reached("handover_meets_eviction", |seed| Shape::draw(seed, None));
 }

@@ -39,7 +39,8 @@ pub(super) struct Suspects {
 #[derive(Default)]
 pub(super) struct Findings {
     pub missing: Vec<RowKey>,
-    unfit: Vec<Unfit>,
+    /// Only one: no lock keeps it true, so two might never have been true together.
+    unfit: Option<Box<Unfit>>,
 }
 
 /// A row that did not admit an increment.
@@ -60,11 +61,11 @@ pub(super) struct Sightings {
 
 impl Findings {
     pub fn is_empty(&self) -> bool {
-        self.missing.is_empty() && self.unfit.is_empty()
+        self.missing.is_empty() && self.unfit.is_none()
     }
 
     pub fn has_unfit(&self) -> bool {
-        !self.unfit.is_empty()
+        self.unfit.is_some()
     }
 }
 
@@ -172,7 +173,12 @@ impl Transaction {
                 suspects.iter_mut().for_each(|(it, is_cleared)| *is_cleared |= it == row);
                 return Ok(false);
             }
-            Some(_) if state.attempt.premises.chain.is_involved() => return Ok(false),
+            Some(_)
+                if state.attempt.premises.chain.is_involved()
+                    || state.attempt.premises.findings.has_unfit() =>
+            {
+                return Ok(false);
+            }
             Some(seen) => {
                 mark!(second_run_sees_a_guard_fail);
                 state.attempt.sightings.all.push(row.clone());
@@ -181,7 +187,7 @@ impl Transaction {
                 if is_ahead {
                     let (guards, increment) = (guards_on(seen, increment), increment.clone());
                     let unfit = Unfit { row: row.clone(), increment, guards };
-                    state.attempt.premises.findings.unfit.push(unfit);
+                    state.attempt.premises.findings.unfit = Some(Box::new(unfit));
                 }
             }
         }
@@ -252,7 +258,7 @@ impl Transaction {
             return Ok(false);
         }
         let unfit = self.state().attempt.premises.findings.unfit.clone();
-        for Unfit { row, increment, guards } in unfit {
+        if let Some(Unfit { row, increment, guards }) = unfit.map(|it| *it) {
             let Reply::Rows(mut rows) = self.request(Request::Glance(row)).await? else {
                 unreachable!("a read brings rows")
             };
