@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 937: 908 fixed, 9 refused, 7 left, 13 no bug.
+Of 938: 909 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -432,6 +432,7 @@ Of 937: 908 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
+| wrong | [A transfer that was about to fail got 40P01 beside DDL](rollback-bequeaths-shared-rows.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
 | wrong | [SKIP LOCKED and NOWAIT missed a change since the snapshot](skip-locked-missed-a-change.md) | fixed |
 | wrong | [A taker passed the row of a taker that had ended](taker-passed-an-ended-takers-row.md) | fixed |

@@ -94,7 +94,9 @@ pub(super) enum Ranking {
 #[derive(Default)]
 pub(super) struct RankNotes {
     watch: Option<Watch>,
-    has_shared: bool,
+    pub has_shared: bool,
+    /// It has locks of which no slot knows (`second_guess.rs`), so no second run may inherit any.
+    pub has_locked_missing: bool,
 }
 
 impl State {

@@ -219,6 +219,8 @@ impl Transaction {
             if !may_share {
                 return Ok(());
             }
+            // A second run that kept its reservations must first have those rows to itself.
+            state.attempt.rank_notes.has_shared = true;
             state.attempt.draws.habit().filter(|_| state.is_fit_to_rank())
         };
         mark!(rollback_shares_its_rows);
@@ -252,6 +254,7 @@ impl Transaction {
         let missing = |row: &RowKey| (row.clone(), LockMode::Share, Premise::Late);
         let missing =
             Vec::from_iter(self.state().attempt.premises.findings.missing.iter().map(missing));
+        self.state().attempt.rank_notes.has_locked_missing = !missing.is_empty();
         if !missing.is_empty()
             && self.request(Request::TryAcquire(missing)).await? == Reply::Refused
         {
