@@ -16,7 +16,7 @@ const HARMLESS: [(&str, usize, &str); 10] = [
     ("query/src/expression.rs", 5, "only a self-contained expression is sent"),
     (
         "query/src/node/mod.rs",
-        4,
+        5,
         "variants, which fail the encoding, a check that the leader makes, and a way to read less",
     ),
     (
