@@ -43,3 +43,9 @@
 - On a node whose clock is 1 s behind, `pg_sleep_until(now() + '0.1 s')` slept 1.1 s once `now()` had been moved forward.
 - `ORDER BY id LIMIT 1 FOR UPDATE NOWAIT` refused a free row beside a shared increment of another.
 - A CACHE sequence draws ahead of an earlier statement's wait. An update of a deferrable UNIQUE key lets FOR KEY SHARE in.
+
+## Two disks that were found again
+
+At `3f920aef`, `simulator --seed 16 --stack full --turns` failed for liveness in the trial `TwoBadDisks`, with five stores. After the two log disks were put back as they had been,
+both stores took them for old, and waited. In between, successors had taken four seats from the third store. The seed's course has moved since, and it now passes, which shows nothing.
+Two bad disks are outside promise 6, and to wait is the safe side. Whether the register has a part in it was not tried.
