@@ -47,7 +47,8 @@ The plain fixes are in both columns. Before them, the second row was 653 against
 | A ROLLBACK | 4,275 (168) | 1,963 (1,012) |
 
 The clients send as fast as they are answered, so a second run's own trips lower the rate too. But the median wait still rises from 80 ms to between 80 and 124, so **the others are not wholly spared.**
-Mixes with other spellings were not timed again.
+Another spelling costs a third, and does not collapse. With round trips of 30 ms on a busy machine, the rate fell from 2,534 to 1,749 when 1% read the payer's new balance, and to 1,695 with 10%.
+All then go through chains, so there a few still slow the rest.
 
 ## What is left
 
