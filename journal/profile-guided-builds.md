@@ -73,6 +73,22 @@ The executor is still compiled in both `session` and `pgwire`.
 
 The changes were not timed one by one, and nor was the plain build. The training now also has nodes of one thread, a crowd on a million accounts, and the feed.
 
+## BOLT
+
+[An early trial](the-statement-path.md#bolt-and-one-unit-of-code-for-each-crate) had gained a tenth. The package now counts once more, in the finished code, and BOLT lays that out.
+24x1 with 100,000 accounts, three alternating runs of 3 s. A cell has thousands a second, the nodes' user µs, and the share of time that the host kept. `parts` is in neither training.
+
+| | With the profile | And BOLT |
+|---|---|---|
+| `payday`, 1,440 clients | 126 (86) 5%; 135 (81) 2%; 138 (80) 1% | 108 (88) 12%; 134 (78) 2%; 145 (73) 0% |
+| `orm`, 120 | 18.4 (376) 5%; 11.9 (426) 17%; 18.5 (362) 4% | 17.0 (341) 8%; 20.8 (310) 0%; 20.5 (307) 2% |
+| `parts`, 192 | 28.3 (261) 12%; 14.7 (304) 30%; 37.9 (214) 0% | 33.6 (208) 6%; 39.4 (184) 0%; 39.1 (190) 0% |
+
+So it saves 11 to 15% of user time in `orm` and `parts`. In `payday` it saves 4 to 9% in the quiet runs, which is near the noise. Reports and loads were not timed.
+The package takes 677 s in place of 421, and the program has 160 MB. Without the compiler's profile, BOLT alone saved 24% in `payday` and 36% in `orm`, on four nodes.
+
+Ninety cluster tests passed on that last program, among them those of TLS and encrypted stores. A panic that a debugger caused in a hot function ended only its session.
+
 ## Fewer futures for a statement
 
 A call graph of the same style gave SQL a third of the time, much of it in allocating and copying futures of 1 to 2 kB.

@@ -37,5 +37,5 @@ These were not timed one by one.
 | Both | 317; 340; 344; 327; 333 | 264; 320; 300; 355; 352 |
 
 So BOLT saves about a tenth of user time, which is 4% with the kernel's. It needs `-Wl,--emit-relocs`, a second training of an instrumented program, and then
-`-reorder-blocks=ext-tsp -reorder-functions=cdsort -split-functions -split-all-cold -split-eh`: three minutes more. It is not in the package. It warned of `ring`'s assembly, and
+`-reorder-blocks=ext-tsp -reorder-functions=cdsort -split-functions -split-all-cold -split-eh`: three minutes more. It was not in the package [until later](profile-guided-builds.md#bolt). It warned of `ring`'s assembly, and
 we have not checked TLS or the catching of panics in such a program.
