@@ -24,6 +24,17 @@ Round trips and milliseconds for 5,000 rows, on three nodes that shared four cor
 
 Each row is the gain of its own part. **Left:** MERGE that changes a key, BEFORE triggers that may set one, upserts into partitions, FOR KEY SHARE, NOWAIT, and SKIP LOCKED without a LIMIT.
 
+### Why it stays off
+
+Some 600 random statements ran on PostgreSQL and with the switch on and off, beside a holder of one of their rows. The switch changed no row, no error and no order of triggers. It did change which locks are held:
+
+| What | How to see it | Cause |
+|---|---|---|
+| A cascade holds later children while a trigger waits, which gives a new 40P01 | An AFTER DELETE trigger of the parent waits at parent 4, for a transaction that then locks the child of parent 7 | `Agenda::actions_from` looks past the triggers that are queued between actions |
+| So it does while an action waits to change a child's key | ON UPDATE CASCADE into `PRIMARY KEY (parent, id)`, beside a holder of FOR KEY SHARE on the child of parent 4 | `Broods::lock_unique_keys` drops the count of turns served, so the later children stay locked |
+| A child keeps the stronger lock of a later turn | One key sets NULL, and another deletes the same child | `lock_in_turn` leaves a row alone if any served turn names it, in whatever mode |
+| DO NOTHING leaves the rows that it skips locked until the commit | 2,000 rows that exist, with a `transaction_memory` of 64 kB or 1 MB. Six loads at the default did not show it | Probably a spill between the locking and `unlock_all_unused`, which gives back only what is in memory |
+
 ## The first few rows of an order
 
 **Problem.** `ORDER BY made DESC LIMIT 20` walked an index through 300,000 rows for a rare amount, and a GIN index fetched every match of a common value.

@@ -316,6 +316,11 @@ pub trait Host {
 
     fn resume_own_role(&mut self) {}
 
+    /// A foreign key's action is a trigger in PostgreSQL, so it counts in `pg_trigger_depth()` until [`Host::leave_action`].
+    fn enter_action(&mut self) {}
+
+    fn leave_action(&mut self) {}
+
     /// Fails during [`Acting::Restricted`]. `deed` is something that would outlast it.
     fn require_unrestricted(&self, _deed: &str) -> Result<()> {
         Ok(())

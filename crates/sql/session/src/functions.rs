@@ -232,7 +232,7 @@ impl Session {
                 let status = self.catalog.transaction_status(transaction, id, is_standby);
                 Box::pin(status).await?.name().into()
             }
-            ("pg_trigger_depth", []) => self.calls.trigger_depth.into(),
+            ("pg_trigger_depth", []) => (self.calls.trigger_depth + self.calls.action_depth).into(),
             ("version", []) => {
                 format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()
             }

@@ -102,6 +102,8 @@ impl Restore for Option<(Box<tidepool_ddl::CopyIn>, tidepool_txn::View)> {
 pub(crate) struct Calls {
     pub routine_depth: u32,
     pub trigger_depth: u32,
+    /// Of the actions of foreign keys.
+    pub action_depth: u32,
     pub constants: crate::routine::Constants,
     pub readings: crate::routine::Readings,
     pub field_types: crate::routine::FieldTypes,
@@ -622,6 +624,14 @@ impl Host for Session {
 
     fn check_setting(&self, name: &str, value: &str) -> Result<()> {
         self.check_clause(name, value)
+    }
+
+    fn enter_action(&mut self) {
+        self.calls.action_depth += 1;
+    }
+
+    fn leave_action(&mut self) {
+        self.calls.action_depth -= 1;
     }
 
     fn is_in_trigger(&self) -> bool {

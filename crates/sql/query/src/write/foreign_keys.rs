@@ -202,7 +202,9 @@ impl Cascades {
         };
         // The child's checks, defaults and BEFORE triggers are its owner's, and so are their rights.
         host.act_as(declaration.0.access.owner, Acting::Freely);
+        host.enter_action();
         let outcome = self.write_children(host, agenda, (action, brood), declaration).await;
+        host.leave_action();
         host.resume_own_role();
         outcome
     }
