@@ -7,12 +7,13 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 939: 910 fixed, 9 refused, 7 left, 13 no bug.
+Of 940: 911 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| wrong | [An array that grew in place could pass the last subscript](appended-array-passes-its-last-subscript.md) | fixed |
 | wrong | [A foreign key's action did not count in `pg_trigger_depth()`](cascades-did-not-count-in-the-trigger-depth.md) | fixed |
 | wrong | [The session's functions ignored the names of their arguments](names-of-arguments-ignored.md) | fixed |
 

@@ -545,10 +545,11 @@ impl<'call> Frame<'call> {
         };
         let Value::Array(array) = &mut self.values[slot] else { unreachable!("it was one") };
         let bytes: usize = more.iter().map(Value::size_bytes).sum();
+        if array.upper() + more.len() as i64 >= i32::MAX.into() {
+            return Ok(false);
+        }
         // Where a limit may be met, a handler must find the variable as it was.
-        if array.upper() + more.len() as i64 >= i32::MAX.into()
-            || self.grown_bytes + bytes >= GROWTH_BYTES
-        {
+        if self.grown_bytes + bytes >= GROWTH_BYTES {
             self.grown_bytes = 0;
             let whole = Array::starting_at(array.lower, [&array.elements[..], &more].concat());
             self.values[slot] = Value::from(whole).within_limits()?;

@@ -1,0 +1,13 @@
+# An array that grew in place could pass the last subscript
+
+Area: SQL. Kind: wrong. Outcome: fixed.
+
+In PL/pgSQL, `a := a || more` gave subscripts above 2147483647, where the same expression in a query gets 54000.
+
+**Cause.** Appending in place built the array itself near that limit, without the operator's check.
+
+**Fix.** Near the limit, the assignment takes the ordinary way.
+
+**Test.** The last statement of the differential script `procedures.sql`.
+
+**Not covered.** Appending a single element has no such check in either way, and the operator allows one subscript more than PostgreSQL does.
