@@ -80,8 +80,8 @@ The additions have not been tried on a doctored record. `small` is [the auditor'
 3. **A restore that was not reloaded** stopped with "a different secret file", and succeeded when it was run again. [The manual](../../docs/rotation.md#the-secret) named only nodes, stores, backups and standbys. It now names the tools too.
 4. **Requests were still waiting 60 s after the last fault,** in six campaigns. Each time, writes of hundreds or thousands of rows held locks for a minute or more, and others queued behind them. Other commits went on.
    In `power` and in one round of `survivors` the queue was seen to end, after 63 and 75 s. The two that were run again with their seeds failed again. `copies` passed that check once, with `locks_in_turn`.
-   The status said that a node waited for a core 85 to 248% of the time, and holders' single locks took 100 ms. So this fits [the known issue](../../docs/known-issues.md) of starved machines, but no run on quiet cores has shown that.
-   `copies` without rotations passed on `1c8a913c`, the build before these mechanisms, with 54 faults and 40,372 operations. It ran mostly alone at a load of 75, so it neither shows nor excludes a regression.
+   The status said that a node waited for a core 85 to 248% of the time, and holders' single locks took 100 ms. So this fits [the known issue](../../docs/known-issues.md) of starved machines, but there was no run on quiet cores.
+   For comparison, `copies` then ran without rotations and mostly alone, at a load of about 70. It passed on `1c8a913c`, the build before these mechanisms (54 faults, 40,372 operations), and on `3f920aef` (53, 52,064). That shows no regression, and clears no failure.
    Many holders were active with no wait. By reading, admission makes starvation worse: it counts elapsed time as work, and all long statements of a thread share a slice of 0.2 ms a round, whoever waits for their locks.
 5. **A first backup of 19 MB was not complete after 60 s,** so that campaign never began. A backup takes only a tenth of the time of nodes that seem busy. One of 80 small trees took 1 s, and 2 s with `1c8a913c`. Not traced further.
 6. **Switchovers paused writes for up to 21 s,** and `step-down` refused five times, because the backup was behind. It changed nothing then, as it promises.
