@@ -35,6 +35,9 @@ Some 600 random statements ran on PostgreSQL and with the switch on and off, bes
 | A child keeps the stronger lock of a later turn | One key sets NULL, and another deletes the same child | `lock_in_turn` leaves a row alone if any served turn names it, in whatever mode |
 | DO NOTHING leaves the rows that it skips locked until the commit | 2,000 rows that exist, with a `transaction_memory` of 64 kB or 1 MB. Six loads at the default did not show it | Probably a spill between the locking and `unlock_all_unused`, which gives back only what is in memory |
 
+With the switch off, those runs also differed from PostgreSQL. [One cause](bugs/cascades-did-not-count-in-the-trigger-depth.md) is fixed. After that, 11 of 289 cascades still differed, all by a 40001 beside a writer of a child or under a stricter isolation level.
+One that had passed in place of 23503 did not recur, and is taken to have had that cause.
+
 ## The first few rows of an order
 
 **Problem.** `ORDER BY made DESC LIMIT 20` walked an index through 300,000 rows for a rare amount, and a GIN index fetched every match of a common value.
