@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 940: 911 fixed, 9 refused, 7 left, 13 no bug.
+Of 941: 912 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -317,6 +317,7 @@ Of 940: 911 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [A join during a recovery let locks meet rows that were half replayed](join-replays-beside-relocks.md) | fixed |
 | wrong | [A time zone that was first asked for without a free descriptor was unknown](time-zone-unknown-without-a-descriptor.md) | fixed |
 | stop | [A cancel request waited behind the statement that it was to stop](cancel-waited-for-the-busy-thread.md) | fixed |
 | stop | [DDL that had waited long and then gave up kept all later DDL on its table waiting](closer-keeps-its-turn-for-good.md) | fixed |

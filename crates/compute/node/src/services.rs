@@ -24,7 +24,7 @@ use crate::traffic::Traffic;
 use crate::transactions::drawn_keys::KeyHabits;
 use crate::transactions::ranking::ChainedRows;
 use crate::transport::merge::Part;
-use crate::transport::message::{Barrier, Message};
+use crate::transport::message::{Barrier, Headway, Message};
 use crate::transport::outgoing::Outgoing;
 use crate::wal::Log;
 
@@ -153,7 +153,7 @@ impl Services {
 
     /// Every shard is told once all of this node's have reached the barrier.
     pub fn reach(&mut self, barrier: Barrier) {
-        self.contribute(Part::Reached { barrier, has_recovered: false });
+        self.contribute(Part::Reached { barrier, headway: Headway::None });
     }
 
     /// The part follows all that the cache has sent so far.

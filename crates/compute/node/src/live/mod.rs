@@ -176,8 +176,8 @@ impl LiveShard {
             // The rest are repeated in each epoch.
             _ if !is_current => {}
             Message::Custody(custody) => recovery.replay.note_custody(from, *custody),
-            Message::Reached { barrier, has_recovered } => {
-                recovery.note_reached(barrier, has_recovered);
+            Message::Reached { barrier, headway } => {
+                recovery.note_reached(barrier, headway);
                 recovery.take_next_steps(shard, transactions);
             }
             Message::Stamps { last } => transactions.handle_stamps(shard, last),

@@ -12,6 +12,9 @@
 //!
 //! If some member has already opened in this era, nothing has been lost since, and sealing,
 //! replaying and relocking are skipped. That is all the difference between a node joining and a node dying.
+//!
+//! If some member has begun to relock, only sealing and replaying are skipped. Its locks may still be on their way,
+//! and a second replay that turned eager would show them leaves without their pending writes.
 
 use tidepool_base::control::View;
 use tidepool_base::{Shortcut, Timestamp, TreeId, planted};
@@ -23,13 +26,13 @@ use crate::services::Services;
 use crate::standing::Step;
 use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
-use crate::transport::message::{Barrier, Message, TableLockMessage};
+use crate::transport::message::{Barrier, Headway, Message, TableLockMessage};
 
 /// How far the members have got in this epoch.
 #[derive(Default)]
 struct Progress {
-    /// Whether any member has said that it has been open in this era.
-    is_recovered: bool,
+    /// The furthest that any member has said it had got before.
+    headway: Headway,
     /// How many nodes have reached each barrier.
     reached: [usize; Barrier::COUNT],
 }
@@ -37,8 +40,7 @@ struct Progress {
 #[derive(Default)]
 pub struct Recovery {
     progress: Progress,
-    /// Whether this shard has been open in this era.
-    has_recovered: bool,
+    headway: Headway,
     pub replay: Replay,
     pub relock: Relock,
 }
@@ -67,11 +69,12 @@ impl Recovery {
         }
 
         shard.standing.enter(shard.me, view, shard.now);
-        self.has_recovered &= !is_new_era;
+        if is_new_era {
+            self.headway = Headway::None;
+        }
         self.progress = Progress::default();
         self.replay.stop(is_new_era.then_some(installed), shard.progress.saved_through);
-        let has_recovered = self.has_recovered;
-        shard.contribute(Part::Reached { barrier: Barrier::Entered, has_recovered });
+        shard.contribute(Part::Reached { barrier: Barrier::Entered, headway: self.headway });
 
         if is_new_era {
             if !planted!(only_the_sealer_fences) {
@@ -92,9 +95,9 @@ impl Recovery {
         trees
     }
 
-    pub fn note_reached(&mut self, barrier: Barrier, has_recovered: bool) {
+    pub fn note_reached(&mut self, barrier: Barrier, headway: Headway) {
         self.progress.reached[barrier as usize] += 1;
-        self.progress.is_recovered |= has_recovered;
+        self.progress.headway = self.progress.headway.max(headway);
     }
 
     /// To be called after anything that a step may be waiting for.
@@ -107,12 +110,19 @@ impl Recovery {
             let has_homes = shard.standing.coordinator().is_some();
             let next = match shard.standing.step {
                 Step::Entering if is_passed(Barrier::Entered) && has_homes => {
-                    if progress.is_recovered { Step::Listing } else { Step::Sealing }
+                    if progress.headway == Headway::None { Step::Sealing } else { Step::Listing }
                 }
                 Step::Sealing if self.replay.has_sealed_share(shard) => Step::Listing,
                 Step::Listing if is_passed(Barrier::Listed) => {
                     shard.cache.open();
-                    if progress.is_recovered { Step::Open } else { Step::Replaying }
+                    match progress.headway {
+                        Headway::None => Step::Replaying,
+                        Headway::Replayed => {
+                            shard.cache.end_replay();
+                            Step::Relocking
+                        }
+                        Headway::Opened => Step::Open,
+                    }
                 }
                 Step::Replaying if is_passed(Barrier::Replayed) => Step::Relocking,
                 Step::Replaying if is_passed(Barrier::Announced) => {
@@ -141,14 +151,19 @@ impl Recovery {
                     }
                     self.replay.start(shard)
                 }
-                Step::Relocking => self.relock.start(shard, transactions),
+                Step::Relocking => {
+                    if !planted!(join_replays_beside_relocks) {
+                        self.headway = Headway::Replayed;
+                    }
+                    self.relock.start(shard, transactions)
+                }
                 Step::Open => self.open(shard, transactions),
             }
         }
     }
 
     fn send_holdings(&self, shard: &mut Services) {
-        if self.progress.is_recovered {
+        if self.progress.headway > Headway::None {
             if !planted!(newcomer_misses_pending_writes) {
                 shard.cache.announce_pending_writes();
             }
@@ -168,9 +183,9 @@ impl Recovery {
     }
 
     fn open(&mut self, shard: &mut Services, transactions: &mut Transactions) {
-        if !std::mem::replace(&mut self.has_recovered, true) {
+        if std::mem::replace(&mut self.headway, Headway::Opened) < Headway::Opened {
             shard.cache.end_replay();
-            shard.metrics.recoveries += u64::from(!self.progress.is_recovered);
+            shard.metrics.recoveries += u64::from(self.progress.headway < Headway::Opened);
             shard.table_locks.redefine(tidepool_protocol::Redefinition::Anything);
             shard.table_locks.note_caught_up();
             transactions.finish_recovery(shard);

@@ -3,8 +3,7 @@
 //! The replay has settled which records exist, and none comes or goes until the cluster opens. So one shard reads them all
 //! and pledges their locks. A standby does not: no one writes there but the first site, which has kept those locks itself.
 //!
-//! But a join makes the replay begin again, and while that runs, a record that has ended may be back in whole or in part.
-//! So a reading that meets a new epoch is thrown away.
+//! A reading that meets a new epoch is thrown away, and made again.
 
 use std::collections::BTreeMap;
 

@@ -6,11 +6,11 @@
 
 use tidepool_base::{Epoch, Incarnation, mark, planted};
 
-use crate::transport::message::{Barrier, Message, Report};
+use crate::transport::message::{Barrier, Headway, Message, Report};
 
 /// One shard's part. It has one for each barrier of an epoch, and one for each round.
 pub enum Part {
-    Reached { barrier: Barrier, has_recovered: bool },
+    Reached { barrier: Barrier, headway: Headway },
     Report { coordinator: Incarnation, report: Box<Report> },
 }
 
@@ -18,7 +18,7 @@ pub enum Part {
 pub struct Merge {
     epoch: Epoch,
     reached: [usize; Barrier::COUNT],
-    has_recovered: bool,
+    headway: Headway,
     reports: usize,
     report: Option<Report>,
 }
@@ -39,11 +39,11 @@ impl Merge {
             return None;
         }
         match part {
-            Part::Reached { barrier, has_recovered } => {
-                self.has_recovered |= has_recovered;
+            Part::Reached { barrier, headway } => {
+                self.headway = self.headway.max(headway);
                 self.reached[barrier as usize] += 1;
                 let needed = if planted!(barrier_with_the_first_shard) { 1 } else { shards };
-                let message = Message::Reached { barrier, has_recovered: self.has_recovered };
+                let message = Message::Reached { barrier, headway: self.headway };
                 (self.reached[barrier as usize] == needed).then_some((None, message))
             }
             Part::Report { coordinator, report } => {

@@ -79,8 +79,8 @@ pub enum Message {
     /// From a whole node, after all that its shards had sent when they reached the barrier.
     Reached {
         barrier: Barrier,
-        /// Whether one of its shards has been open in this era.
-        has_recovered: bool,
+        /// The furthest that one of its shards has got.
+        headway: Headway,
     },
     /// Comes before [`Barrier::Listed`], if logs are to be replayed.
     Custody(Box<Custody>),
@@ -222,6 +222,16 @@ pub enum Barrier {
     Dealt,
     /// After `Dealt`: it has said which pending writes it keeps.
     Announced,
+}
+
+/// How far a shard has got in this era, in any of its epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Headway {
+    #[default]
+    None,
+    /// It has heard that all members have replayed their logs.
+    Replayed,
+    Opened,
 }
 
 impl Barrier {

@@ -497,7 +497,7 @@ mod tests {
             for index in reaching {
                 shards[index].send(Incarnation(4), stamps(index as u64));
                 let barrier = Barrier::Entered;
-                shards[index].contribute(Part::Reached { barrier, has_recovered: false });
+                shards[index].contribute(Part::Reached { barrier, headway: Default::default() });
                 shards[index].flush(NOW);
             }
             deliver(frames(&shards[0], NOW), &shards[3], NOW);
@@ -519,7 +519,7 @@ mod tests {
     fn a_shard_that_lags_an_epoch_behind_counts_for_nothing() {
         let mut merge = Merge::default();
         let mut reach = |epoch| {
-            let part = Part::Reached { barrier: Barrier::Entered, has_recovered: false };
+            let part = Part::Reached { barrier: Barrier::Entered, headway: Default::default() };
             merge.add(2, Epoch(epoch), part).is_some()
         };
         assert_eq!([1, 2, 1, 2].map(&mut reach), [false, false, false, true]);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidepool_base::shortcuts::{Shortcut, Shortcuts};
 use tidepool_base::switches::Planted;
-use tidepool_base::{Change, Edit, TreeId};
+use tidepool_base::{Change, Edit, Increment, TreeId};
 use tidepool_node::Config;
-use tidepool_protocol::{Reply, RowKey, Write};
+use tidepool_protocol::{Premise, Reply, Request, RowKey, Write};
 
-use crate::cluster::{Cluster, TREE, commit, delete, put};
+use crate::cluster::{Cluster, TREE, commit, delete, key, put};
 
 /// Rows 0 to 99 are stored, on about ten leaves. The last node is home to all, and saves nothing more during a test.
 fn start(nodes: u32, configure: fn(&mut Config)) -> Cluster {
@@ -168,6 +168,35 @@ fn a_replay_stays_eager_until_one_has_ended() {
     assert_eq!(sum_at_the_end(), 300);
     let _bug = Planted::new("eager_replay_ends_with_its_era");
     assert!(sum_at_the_end() < 300);
+}
+
+/// Row 100 is only pending. A second replay would be eager, and the lock would get to the leaf before the row does.
+#[test]
+fn a_lock_that_is_being_taken_again_sees_pending_writes_after_a_join() {
+    let commits = || {
+        let mut cluster = start(3, |_| {});
+        cluster.commit(1, [put(100, 1)]);
+        cluster.rest();
+        let edits = [Edit::Add { column: 0, amount: 1.into() }].into();
+        let increment = Increment { edits, guards: Vec::new() };
+        let holder = cluster.begin(1);
+        let reserve = Request::Reserve { row: key(100), increment, is_exclusive: true };
+        assert_eq!(cluster.ask(holder, reserve), Ok(Reply::Reserved));
+        cluster.unreadable = Some(TREE);
+        cluster.start_replacing(&[3], []);
+        cluster.rest();
+        let _eagerly = Shortcuts::current().with(Shortcut::LazyReplay, false).set_for_thread();
+        cluster.start_epoch();
+        cluster.rest();
+        cluster.unreadable = None;
+        cluster.rest();
+        let added = Write { claim: Premise::Held, ..add_one(100) };
+        cluster.ask(holder, commit([added])) == Ok(Reply::Committed)
+            && cluster.read_latest(2, 100) == Some(2)
+    };
+    assert!(commits());
+    let _bug = Planted::new("join_replays_beside_relocks");
+    assert!(!commits());
 }
 
 #[test]
