@@ -54,3 +54,13 @@ All then go through chains, so there a few still slow the rest.
 
 These still have their rows to themselves: an error that a handler or a savepoint catches, a row that is sought by another unique key and is missing, a commit after a guard has failed behind an earlier increment,
 and a debit that is refused after the draw. In a chain, every failure still makes its followers run again.
+
+## Why it is off
+
+It was on for a short while, and the cluster test `isolation::the_scripts_come_out_as_on_postgres` then failed each time, in one of two scripts. It passes with the switch off. The racing cases above had looked at answers, and not at the order of waiters.
+
+- `racing/failed-guard-before-a-wait.txt`: a request whose first increment matches nothing, and whose second must wait, lost its place to a later request. By reading, its second run assumes the second row too, and is sent back from the wait.
+  A second run that assumes nothing waits at its statement.
+- `unlike/stricter.txt`: a debit failed at once on the committed row, though an open credit would have funded it. PostgreSQL does the same, but tidepool has always waited, and programs may count on that.
+
+A second run should assume again only what it will not have to wait for, and a glance should see an open writer.

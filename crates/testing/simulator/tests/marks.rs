@@ -65,7 +65,9 @@ fn a_second_run_guesses_again_among_ranks() {
         "second_run_sees_a_guard_fail",
         "rollback_shares_its_rows",
     ] {
-        assert_reached(mark, |seed| Shape::draw(seed, None).with_ranks());
+        assert_reached(mark, |seed| {
+            Shape::draw(seed, None).with_ranks().with_shortcuts("second_guesses=on").unwrap()
+        });
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidepool_testbed::{Cluster, RawClient};
 
 use crate::snapshots::{clients, run, value};
-use crate::start;
+use crate::{TIDEPOOL, words};
 
 const BANK: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0));
@@ -30,7 +30,8 @@ const MISHAPS: [(&str, &str); 6] = [
 ];
 
 fn bank() -> Cluster {
-    let cluster = start("--nodes 3 --threads 1");
+    let shortcuts = [("TIDEPOOL_SHORTCUTS", "second_guesses=on")];
+    let cluster = Cluster::start_in(&shortcuts, TIDEPOOL, &words("--nodes 3 --threads 1"));
     cluster.connect(0).batch_execute(BANK).unwrap();
     cluster
 }
