@@ -6,8 +6,8 @@ In PL/pgSQL, `a := a || more` gave subscripts above 2147483647, where the same e
 
 **Cause.** Appending in place built the array itself near that limit, without the operator's check.
 
-**Fix.** Near the limit, the assignment takes the ordinary way.
+**Fix.** Near the limit, the assignment takes the ordinary way. That lacked the check for a single element, and now has it.
 
-**Test.** The last statement of the differential script `procedures.sql`.
+**Test.** The last two statements of the differential script `procedures.sql`.
 
-**Not covered.** Appending a single element has no such check in either way, and the operator allows one subscript more than PostgreSQL does.
+**Not covered.** The operator allows one subscript more than PostgreSQL does.

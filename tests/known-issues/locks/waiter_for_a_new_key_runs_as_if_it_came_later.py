@@ -1,6 +1,6 @@
-"""A statement that has waited for a row whose primary key its holder then changes can answer as if it had come after the holder.
+"""A statement that has waited for a row whose primary key then changes can answer as if it had come after that.
 
-That shows if its transaction has had no answer yet, and the holder has also changed other rows that the statement names.
+That shows if its transaction has had no answer yet, and the holder has also changed others of its rows.
 
 Cause: it follows the new key by running again, with a new snapshot (`hides_abort`).
 

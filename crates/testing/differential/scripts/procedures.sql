@@ -96,3 +96,4 @@ CREATE AGGREGATE moving(int8) (stype = int8, sfunc = lesser, mstype = int8, msfu
 CREATE FUNCTION appended() RETURNS text LANGUAGE plpgsql AS $$ DECLARE a int[] := '[0:0]={7}'; b int[]; n numeric(3,1)[] := '{}'; e int[] := '{}'; BEGIN FOR i IN 1..6 LOOP a := a || i; b := CASE WHEN i = 3 THEN a ELSE b END; a := array_append(a, nullif(i, 2)); a := a || ARRAY[i, cardinality(a)]; a := a || NULL::int[]; n := n || (i / 3.0); e := array_cat(e, e || i); BEGIN a := a || 1 / (i - 4); EXCEPTION WHEN division_by_zero THEN END; END LOOP; RETURN concat_ws(' ', a, b, n, e); END $$;
 SELECT appended(), appended();
 DO $$ DECLARE a int[] := '[2147483644:2147483644]={1}'; BEGIN FOR i IN 1..3 LOOP a := a || ARRAY[i, i]; END LOOP; END $$;
+DO $$ DECLARE a int[] := '[2147483644:2147483644]={1}'; BEGIN FOR i IN 1..6 LOOP a := a || i; END LOOP; END $$;

@@ -156,6 +156,7 @@ fn rebuilt(original: &Value, elements: Vec<Value>) -> Result<Value> {
         Value::Array(array) if !array.elements.is_empty() => array.lower,
         _ => 1,
     };
+    Array::size_of(&[Dimension { lower, length: elements.len() }])?;
     Value::from(Array::starting_at(lower, elements)).within_limits()
 }
 
