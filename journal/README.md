@@ -143,6 +143,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The tail of payday](payday-tail.md)
 - [Payday with 30 million accounts](payday-at-full-size.md)
 - [Payday: fewer bytes, page writes and cache misses](payday-bytes-and-misses.md)
+- [Have the new mechanisms slowed anything?](nothing-slower.md)
 - [The package against PostgreSQL 18.6](the-package-measured.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)
 - [Cold caches, and who gets a core](cores-and-caches.md)

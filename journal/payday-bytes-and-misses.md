@@ -38,3 +38,16 @@ The CPU figures are from one build whose switches took turns every 0.3 s ("Try e
 A longer lag for all pages would be simpler than the ration. But it would lengthen every small cluster's recovery, where replaying is most of the work.
 
 **Not tried:** shorter rests at this load, now that a fifth of the machine is idle. Nothing was changed or timed beyond the caches.
+
+## Five minutes at 150,000
+
+One run of the package of `0c7e9c46`, laid out by BOLT and with `second_guesses` still on: 24x1, 30 million accounts, 5,000 connections, and a backup that follows.
+**The rate holds, and the p99 is twice its limit.** The brief audit passed. The host kept under 1%, and the cores waited 2 s for it.
+
+| Done, a second | Worst second | p50, p99, p99.9, longest in ms | Nodes' µs | Stores' | Backup's | Clients' | Idle |
+|---|---|---|---|---|---|---|---|
+| 150,014 | 143,292 | 10.8; 39.5; 76; 198 | 82 + 37 | 16 | 4 | 22 | 46 |
+
+The median second had a p99 of 28 ms. Of the 300, 34 had one over 50 ms, and only 35 one of 20 or less. The worst had 171. Of those 34, 25 lay between seconds 101 and 185, so the tail does not grow with time.
+In the four worst seconds, the wait for the log was 1.2 to 2.3 times that of the median second, and five cores or more were idle. The shared disk is a suspect, but the cause is not shown.
+The relay's thread ran 99% of the time, and the busiest shard 71%. We did not look at how much of the relay's time was work.

@@ -165,4 +165,4 @@ So the p99 of 24 ms is not for want of cores. In five minutes at 100,000, one se
 The host took no time then, and nothing was cleaned, so we take it for one stall of the disk that all stores share.
 
 On `many-machines` for 60 s, the null program had a p50 and p99 of 20 and 44 ms, and `d6ca74a0` 62 and 301. This build fell behind, at 23,846 of 25,000 a second.
-It made 0.8 socket writes for a transfer, against 2.1, so it had probably taken to the relay, whose hop there costs the whole delay again. Separate machines never use it, so the case now turns it off.
+It made 0.8 socket writes for a transfer, against 2.1, so it had probably taken to the relay, whose hop there costs the whole delay again. Separate machines never use it, so the case now turns it off. It then [keeps up](nothing-slower.md#the-stand-in-for-many-machines).
