@@ -91,7 +91,14 @@ The additions have not been tried on a doctored record. `small` is [the auditor'
 By the auditor's own mistakes, one switchover had no standby, since nothing started it again once there was a backup. One lazy campaign was given a build without `lazy`, and a queue of others a program that was not built yet.
 The first `rollout` and `heal` could not find the other build, so they count only for their other faults.
 
-## Not tested
+## Three campaigns on the last build
+
+A release build of `0aa61e17` ran three campaigns at once, with the 32 cores to themselves. `slots` (seed 1336) and `survivors` (12062), which had failed above, passed with their records checked.
+
+**`everything` (seed 31337) failed as in 4, and its record was not checked.** An UPDATE of 7,000 unique keys was still active after 65 s, and waited for no lock. Others queued behind it, while the cluster committed 2,000 a second.
+So starvation is not the whole cause. That statement takes a round trip or more for each row, which [`locks_in_turn`](../locks-in-turn.md) would end. Its part for unique keys showed no fault, and could be turned on alone.
+
+## Not tested in the first campaigns
 
 - Everything after `3f920aef`, such as the later changes to lazy increments' deadlocks. `second_guesses` and `folded_deltas` were off.
 - The tester's `full`, `many-nodes`, `everything` and self-test; the auditor's `ledger`, `medium`, `peak`, `together` and drills; the simulator; the replays of PostgreSQL's tests.
