@@ -95,7 +95,7 @@ The first `rollout` and `heal` could not find the other build, so they count onl
 
 A release build of `0aa61e17` ran three campaigns at once, with the 32 cores to themselves. `slots` (seed 1336) and `survivors` (12062), which had failed above, passed with their records checked.
 
-**`everything` (seed 31337) failed as in 4, and its record was not checked.** An UPDATE of 7,000 unique keys was still active after 65 s, and waited for no lock. Others queued behind it, while the cluster committed 2,000 a second.
+**`everything` (seed 31337) failed as in 4, and its record was not checked.** An UPDATE of 7,000 unique keys was still active after 65 s. No other transaction blocked it, and the lock that it was then asking for had taken 4 ms. Others queued behind it, while the cluster committed 2,000 a second.
 So starvation is not the whole cause. That statement takes a round trip or more for each row, which [`locks_in_turn`](../locks-in-turn.md) would end. Its part for unique keys showed no fault, and could be turned on alone.
 
 ## Not tested in the first campaigns
