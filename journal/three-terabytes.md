@@ -82,3 +82,16 @@ With 300 GB on 180 stores, 24 nodes of 4 cores did 89,000 a second with `CACHE 1
 | Ordered ids | 20,800 | 31,900 | 65,000 | 52,400 | 96,200 |
 | Interactive, declared | 12,100 | 21,500 | 34,600 | 50,900 | 72,000 |
 | Interactive | 4,700 | 5,500 | 6,800 | 6,200 | 6,800 |
+
+## Release 0.6: the questions
+
+**With 3 TB.** Do 24 nodes hold 150,000 offered transfers a second for ten minutes, with a backup that follows, while a node dies, one is slow, a store is lost and a zone goes silent?
+The goal is the offered rate within 5 s of each fault, and no wait over 1 s beyond the null program's. The last run fell to half for good, and nothing smaller has shown why.
+Three copies need 3.5 TB of disk, and a rented machine has 32 GiB. So the smallest cluster has 204 stores again.
+
+Two things can't be done whole there:
+
+- **The backup's first reading** fits no machine. It will read at 35 MiB/s, the pace of one reading a day, while it archives every commit. So the cluster bears a following backup's load, but nothing can be restored.
+- **`tidepool check`** reads 384 pages at a time, which is hours for 410 million. A patched one will read all inner pages, and a sample of the leaves.
+
+**On 96 nodes.** Do ordered ids reach 70% of the rate with a `CACHE`, and does that reach a million a second? Release 0.4 had 42,000 and 663,000, and stalled at no smaller size.
