@@ -5,17 +5,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::{Build, StoreId};
 use tidepool_membership::Command;
 use tidepool_net::{Greeting, Link, NetError, Party, Secret, Service, connect, resolve};
+use tidepool_store::planner;
 use tidepool_store_client::StoreMap;
 use tokio::time::timeout;
 
-use crate::ServerError;
-use crate::operator::Task;
+use crate::task::Task;
+use crate::{Reached, ServerError};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -39,7 +41,7 @@ pub(crate) enum ForStore {
     /// `Result<(), String>`
     Found(Arc<StoreMap>),
     /// `Option<Amended>`, which is `None` unless the store leads.
-    Amend(crate::store::Amendment),
+    Amend(Amendment),
     /// `()`. No time forgets it.
     Note(crate::Milestone, Option<std::time::SystemTime>),
     /// `Option<PageCounts>`
@@ -56,6 +58,21 @@ pub(crate) enum ForStore {
     Expect(Build),
     /// The same, and then it runs that program.
     Become(Build),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Amendment {
+    Enlist { store: Option<StoreId>, address: String, zone: Option<String> },
+    Remove(StoreId),
+}
+
+/// The store that it concerned and a map that has it, or why it was refused.
+pub(crate) type Amended = Result<(StoreId, Arc<StoreMap>), planner::Refusal>;
+
+impl Amendment {
+    pub fn outcome(answer: Amended) -> Result<(StoreId, Arc<StoreMap>), ServerError> {
+        answer.map_err(|refusal| ServerError::Refused(refusal.to_string()))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -100,6 +117,16 @@ pub(crate) async fn ask_node<Answer: DeserializeOwned>(
     question: ForNode,
 ) -> Result<Answer, ServerError> {
     ask(address, secret, Question::Node(question)).await
+}
+
+pub(crate) async fn ask_nodes<Answer: DeserializeOwned>(
+    members: &[Member],
+    secret: &Secret,
+    question: impl Fn() -> ForNode,
+) -> Vec<Reached<Answer>> {
+    let addresses = || members.iter().map(|member| &member.peer_address);
+    let answers = join_all(addresses().map(|address| ask_node(address, secret, question()))).await;
+    addresses().zip(answers).map(Reached::new).collect()
 }
 
 async fn ask<Answer: DeserializeOwned>(

@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 use tidepool_base::ClusterId;
 use tidepool_store_client::COPIES;
 
-use crate::StoreStatus;
-use crate::book::Answers;
+use crate::status::{Answers, StoreStatus};
 
 /// Whether the `answers` so far show that `listed` is a list of that cluster's stores.
 pub(crate) fn is_list_of(cluster: ClusterId, listed: &[String], answers: &Answers) -> bool {

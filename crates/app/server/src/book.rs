@@ -19,18 +19,14 @@ use tidepool_store_client::map::FEW_STORES;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::ServerError;
 use crate::admin::{ForStore, ask_store};
 use crate::adoption::is_list_of;
-use crate::routes::{Detours, Routes};
-use crate::{Reached, ServerError, StoreStatus};
+use crate::routes::Routes;
+use crate::status::{Answers, Detours, Reached, StoreStatus, StoreStatuses};
 
 const QUICK_RETRY: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_secs(1);
-
-/// By address.
-pub(crate) type Answers = BTreeMap<String, Result<StoreStatus, ServerError>>;
-
-pub type StoreStatuses = BTreeMap<StoreId, Reached<StoreStatus>>;
 
 #[derive(Debug)]
 pub struct StoreBook {

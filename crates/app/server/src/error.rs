@@ -76,3 +76,6 @@ impl ServerError {
         matches!(self, Self::Unreachable { source, .. } if source.is_misconfiguration())
     }
 }
+
+/// Of work whose failure is only logged, or sent to an operator as text.
+pub(crate) type Outcome<T> = Result<T, Box<dyn std::error::Error>>;

@@ -9,8 +9,7 @@ use tidepool_store_client::Lane;
 use tidepool_store_client::map::StoreState;
 use tokio::time::{Instant, sleep};
 
-use crate::admin::ForStore;
-use crate::store::{Amended, Amendment};
+use crate::admin::{Amended, Amendment, ForStore};
 use crate::{ClusterOptions, ClusterStatus, Reached, ServerError, cluster_status, operate};
 
 /// A store that has just become ready may take this long to count as well at the leader.

@@ -9,8 +9,7 @@ use tidepool_store::outlook;
 use tidepool_store_client::map::{Cause, Handover};
 use tidepool_store_client::{Lane, StoreMap};
 
-use crate::book::StoreStatuses;
-use crate::{NodeStatus, StoreStatus};
+use crate::status::{NodeStatus, StoreStatus, StoreStatuses};
 
 pub(crate) struct Margin<'a> {
     pub map: &'a StoreMap,

@@ -139,7 +139,7 @@ pub struct NodeOptions {
     pub threads: Option<NonZeroU16>,
     /// Keep the threads to one of so many equal parts of the machine's cores, such as 2/24
     #[arg(long, env = "TIDEPOOL_CORE_SHARE", value_name = "N/PARTS")]
-    pub core_share: Option<crate::node::CoreShare>,
+    pub core_share: Option<crate::cores::CoreShare>,
     /// What travels between nodes: pages, operations, or adaptive to choose for each page
     #[arg(long, env = "TIDEPOOL_PLACEMENT", value_name = "MODE", default_value = "adaptive")]
     pub placement: Placement,

@@ -1,6 +1,7 @@
 //! What nodes and stores have in common as processes.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
@@ -71,4 +72,18 @@ pub(crate) fn time_without_a_core() -> Duration {
         account.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
     });
     waited.sum()
+}
+
+pub(crate) fn is_wildcard(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
+}
+
+/// Where others find what listens on `address`, given where they find this process.
+pub(crate) fn reachable(address: &str, peer_address: &str) -> String {
+    match (address.rsplit_once(':'), peer_address.rsplit_once(':')) {
+        (Some((_, port)), Some((host, _))) if is_wildcard(address) => {
+            format!("{host}:{port}")
+        }
+        _ => address.to_owned(),
+    }
 }

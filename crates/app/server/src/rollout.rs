@@ -10,9 +10,8 @@ use tidepool_membership::Command;
 use tidepool_net::Secret;
 use tokio::time::{Instant, sleep};
 
-use crate::admin::{ForNode, ForStore, ask_store};
+use crate::admin::{ForNode, ForStore, ask_nodes, ask_store};
 use crate::operate::{commit, obstacles};
-use crate::status::ask_nodes;
 use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, this_build};
 
 const POLL: Duration = Duration::from_millis(100);

@@ -10,10 +10,7 @@ use std::collections::BTreeMap;
 use tidepool_base::StoreId;
 use tidepool_store_client::{COPIES, StoreMap};
 
-use crate::StoreStatus;
-
-/// By an address in the map, the one to call instead.
-pub(crate) type Detours = BTreeMap<String, String>;
+use crate::status::{Detours, StoreStatus};
 
 #[derive(Debug)]
 pub(crate) struct Routes {

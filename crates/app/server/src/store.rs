@@ -2,7 +2,7 @@
 //! thread each, so that no load on them can delay a lease.
 
 mod displacement;
-mod fingerprint;
+mod lineage;
 mod lobby;
 mod placing;
 mod steps;
@@ -20,9 +20,7 @@ use tidepool_store::{Condition, DataDirectory, DataPath, LaneStatus, Marker};
 use tidepool_store_client::map::FEW_STORES;
 
 use self::displacement::{Strangers, UNPLACED};
-pub use self::fingerprint::Fingerprint;
 use self::lobby::Arrival;
-pub(crate) use self::placing::{Amended, Amendment};
 use crate::admin::{self, ForStore, Question};
 use crate::http::{self, Monitored};
 use crate::metrics::Exposition;

@@ -14,11 +14,11 @@ use tidepool_pgwire::Clearance;
 use tidepool_txn::{Engine, closed_mark};
 use tokio::time::{Instant, sleep};
 
-use super::Process;
 use super::standby::end_stale_sessions;
-use super::tasks::Outcome;
+use super::state::Process;
 use crate::admin::ask_member;
-use crate::operator::Task;
+use crate::error::Outcome;
+use crate::task::Task;
 
 const RETRY: Duration = Duration::from_millis(5);
 const ASKING_INTERVAL: Duration = Duration::from_millis(100);

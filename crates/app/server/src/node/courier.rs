@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use futures_util::future::join_all;
 use tidepool_base::TreeId;
 use tidepool_pgwire::{Answering, Courier, Delivery, Finding, Inquiry, Signal};
-use tidepool_store::PageCounts;
-use tidepool_store_client::Lane;
 
-use super::Process;
-use super::views::{Locks, ask_members};
-use crate::admin::{ForNode, ForStore, ask_store};
+use super::state::Process;
+use super::views::{Locks, ask_members, stored_pages};
+use crate::admin::ForNode;
 
 pub(super) struct Calls(pub Arc<Process>);
 
@@ -40,22 +37,4 @@ impl Courier for Calls {
         let process = self.0.clone();
         Box::pin(async move { stored_pages(&process, &trees).await })
     }
-}
-
-/// The holders of a slice have the same pages, but one may be behind.
-pub(super) async fn stored_pages(process: &Process, trees: &[TreeId]) -> Option<Vec<u64>> {
-    let book = process.options.cluster.book();
-    let addresses = Vec::from_iter(book.addresses().all().into_values());
-    let ask = |address| ask_store(address, &process.secret, ForStore::CountPages(trees.to_vec()));
-    let answers: Vec<Result<Option<PageCounts>, _>> =
-        join_all(addresses.iter().map(String::as_str).map(ask)).await;
-    let slices = book.map().placements(Lane::Page).len();
-    let of_tree = |position: usize| {
-        let of_slice = |slice: usize| {
-            let counts = answers.iter().flatten().flatten().filter(|counts| counts.len() == slices);
-            counts.filter_map(|counts| counts[slice].as_ref()?.get(position).copied()).max()
-        };
-        (0..slices).map(of_slice).sum()
-    };
-    (0..trees.len()).map(of_tree).collect()
 }

@@ -16,10 +16,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::task::spawn_local;
 
-use super::Process;
 use super::courier::Calls;
 use super::event_loop::Inbox;
 use super::logins::{Conditions, Cost, Logins};
+use super::state::Process;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// With fewer transactions than this on average, one slow step could make a thread look busy.

@@ -15,13 +15,13 @@ use tokio::runtime::{Builder, Handle, LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
-use super::Process;
 use super::admission::{Admission, Seat};
 use super::engine::LocalEngine;
 use super::hub::Hub;
 use super::links::Links;
 use super::memory;
 use super::pace::{BUSY, Pace};
+use super::state::Process;
 use super::ticker::Ticker;
 use crate::ServerError;
 

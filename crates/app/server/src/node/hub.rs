@@ -14,10 +14,9 @@ use tidepool_base::{Incarnation, Moment, Shortcut, TransactionId};
 use tidepool_net::{Receiver, now, shard_of};
 use tidepool_node::{Kind, Posted, Report, Shard, StorageRoute, Switch};
 use tidepool_store_client::Lane;
-use tidepool_txn::{EngineError, Reply, Request};
+use tidepool_txn::{EngineError, Reply, Request, RowKey};
 use tokio::sync::{Notify, mpsc};
 
-use super::admission::{LONG_WAIT, LongWaits};
 use super::bell::{Bell, News};
 use super::lost_time::{LostTime, lead_of_day};
 use super::outbox::Outbox;
@@ -25,6 +24,11 @@ use super::ports::{Outlets, Route};
 use super::tally::{Cause, Tally};
 use super::vitals::Vitals;
 use crate::Relaying;
+
+pub(super) const LONG_WAIT: Duration = Duration::from_millis(10);
+
+/// The transactions that have waited long for a row, and for how long so far.
+pub(super) type LongWaits = FxHashMap<TransactionId, (RowKey, Duration)>;
 
 pub(super) type Answer = Result<Reply, EngineError>;
 

@@ -9,10 +9,11 @@ use tidepool_base::control::Member;
 use tidepool_net::now;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL, Process, wait_at_most};
+use super::state::Process;
 use crate::StopSignals;
 use crate::admin::{ForNode, ask_node};
 
+const POLL: Duration = Duration::from_millis(5);
 /// How long a leaving node goes on without a lease, or without any page having been handed over.
 const LEASE_PATIENCE: Duration = Duration::from_millis(500);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
@@ -141,5 +142,12 @@ impl Process {
         self.supervisor.lock().start_leaving();
         self.supervisor.lock().surrender(now());
         wait_at_most(FAREWELL, || self.supervisor.lock().has_left()).await;
+    }
+}
+
+pub(super) async fn wait_at_most(patience: Duration, is_over: impl Fn() -> bool) {
+    let deadline = tokio::time::Instant::now() + patience;
+    while !is_over() && tokio::time::Instant::now() < deadline {
+        tokio::time::sleep(POLL).await;
     }
 }

@@ -25,8 +25,9 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::hub::Hub;
 use super::ports::Route;
+use super::relay;
+use super::state::Process;
 use super::ticker::Ticker;
-use super::{Process, relay};
 use crate::Relaying;
 
 /// Hundreds of idle threads would otherwise keep several cores busy.

@@ -11,7 +11,7 @@ use tidepool_net::now;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::admission::{Line, Ticket};
+use super::line::{Line, Ticket};
 
 /// Of each thread's time, logins get this much however busy it is.
 const LEAST_SHARE: f64 = 0.05;

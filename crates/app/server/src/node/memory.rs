@@ -17,9 +17,9 @@ use std::time::{Duration, Instant};
 
 use tidepool_pgwire::{ClientOptions, Shortage};
 
-use super::Process;
 use super::allowance::allowed_bytes;
 use super::pace::BUSY;
+use super::state::Process;
 use crate::NodeOptions;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);

@@ -16,7 +16,6 @@ mod admission;
 mod allowance;
 mod bell;
 mod clearance;
-mod cores;
 mod courier;
 mod door;
 mod engine;
@@ -25,7 +24,9 @@ mod feed;
 mod followers;
 mod holders;
 mod hub;
+mod last_commits;
 mod leaving;
+mod line;
 mod links;
 mod logins;
 mod lost_time;
@@ -40,6 +41,7 @@ mod relay;
 mod report;
 mod spool;
 mod standby;
+mod state;
 mod strain;
 mod succession;
 mod supervision;
@@ -51,8 +53,8 @@ mod turns;
 mod views;
 mod vitals;
 mod watchdog;
+mod ways_back;
 
-use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -62,61 +64,24 @@ use axum::Router;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tidepool_base::Shortcuts;
-use tidepool_base::control::View;
-use tidepool_membership::Death;
-use tidepool_net::{Greeting, Link, Listener, Party, Secret, Service};
+use tidepool_net::{Greeting, Link, Listener, Party, Service};
 use tidepool_node::{Identity, Report, Shard, ShardConfig, Supervisor};
 use tidepool_pgwire::Clearance;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep;
 
-pub use self::cores::CoreShare;
 use self::hub::{Hub, Shared};
 use self::links::{Links, reader_of};
+use self::state::Process;
 use crate::admin;
 use crate::http::Monitored;
-use crate::process::{self, StopSignals};
+use crate::process::{self, StopSignals, is_wildcard, reachable};
 use crate::{NodeOptions, ServerError, Successor, http, this_build, watcher};
 
 /// A shard's buffers and untrimmed log. All but the first pay for them out of `--cache-mib`.
 const SHARD_OVERHEAD_MIB: usize = 96;
 const OBSTACLE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 const WAITING_CALLS: usize = 1024;
-const POLL: Duration = Duration::from_millis(5);
-
-/// What all threads share.
-pub(crate) struct Process {
-    options: NodeOptions,
-    secret: Secret,
-    started: Instant,
-    /// Never held while waiting for a shard.
-    supervisor: Mutex<Supervisor>,
-    /// What its watcher is to announce, should the process end.
-    watched: watch::Sender<Option<Death>>,
-    hubs: Vec<Arc<Hub>>,
-    shared: Arc<Shared>,
-    clients: Arc<tidepool_pgwire::Server>,
-    catalogs: Arc<tidepool_catalog::SharedCatalogs>,
-    prefault: prefault::Prefault,
-    prepared: Mutex<prepared::Census>,
-    ways_back: Mutex<feed::WaysBack>,
-    /// No other site had taken over when this epoch began.
-    cleared_through: Mutex<Option<tidepool_base::Epoch>>,
-    /// For the status: whether the site was stepping down or deposed at the last look.
-    is_closed: Mutex<bool>,
-    spool: Mutex<spool::Gauges>,
-    /// Whether the last batch that it made had nothing but ticks.
-    was_spool_idle: Mutex<bool>,
-    followers: Mutex<followers::Followers>,
-    drain_requested: Notify,
-    news_of_builds: Notify,
-    door_is_open: watch::Sender<bool>,
-    /// How many requests to drain are looking for a node that stays.
-    pending_drains: AtomicUsize,
-    is_draining: AtomicBool,
-    /// Whether clients on other machines may log in without TLS.
-    admits_cleartext: AtomicBool,
-}
 
 /// Runs until the node has left the cluster, after SIGTERM, SIGINT, `tidepool drain` or a rollout.
 pub fn run_node(
@@ -261,10 +226,6 @@ impl Process {
         })
     }
 
-    fn view(&self) -> View {
-        self.supervisor.lock().cluster().view.clone()
-    }
-
     /// Takes each call to the thread that it is for.
     async fn accept_calls(
         self: Arc<Self>,
@@ -347,13 +308,6 @@ impl Process {
     }
 }
 
-async fn wait_at_most(patience: Duration, is_over: impl Fn() -> bool) {
-    let deadline = tokio::time::Instant::now() + patience;
-    while !is_over() && tokio::time::Instant::now() < deadline {
-        tokio::time::sleep(POLL).await;
-    }
-}
-
 fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     let cache_mib = options.cache_mib.get();
     let overhead_mib = ((threads - 1) * SHARD_OVERHEAD_MIB).min(cache_mib / 2);
@@ -368,18 +322,4 @@ fn shard_config(options: &NodeOptions, threads: usize) -> ShardConfig {
     node.cache.deltas_per_image = options.deltas_per_image.into();
     node.cache.checkpoint_lag = Duration::from_secs(options.checkpoint_seconds.into());
     ShardConfig { node, storage: tidepool_store_client::Config::default() }
-}
-
-fn is_wildcard(address: &str) -> bool {
-    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
-}
-
-/// Where others find what listens on `address`, given where they find this process.
-pub(crate) fn reachable(address: &str, peer_address: &str) -> String {
-    match (address.rsplit_once(':'), peer_address.rsplit_once(':')) {
-        (Some((_, port)), Some((supervisor, _))) if is_wildcard(address) => {
-            format!("{supervisor}:{port}")
-        }
-        _ => address.to_owned(),
-    }
 }

@@ -10,7 +10,7 @@ use tidepool_net::now;
 use tidepool_node::Observations;
 use tokio::sync::mpsc;
 
-use super::Process;
+use super::state::Process;
 use super::strain::StrainGauge;
 use super::watchdog::outlast_a_long_step;
 

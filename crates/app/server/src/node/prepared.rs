@@ -7,16 +7,9 @@ use std::time::{Duration, SystemTime};
 use tidepool_txn::{Engine, list_prepared};
 use tidepool_types::timestamp_from_unix_micros;
 
-use super::Process;
+use super::state::{Census, Process};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-
-/// What the last look found. Only the coordinator looks, so a sum over the nodes is right.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Census {
-    pub count: u64,
-    pub oldest_seconds: u64,
-}
 
 pub(super) async fn keep_watching(process: Arc<Process>, engine: Rc<dyn Engine>) {
     loop {

@@ -110,7 +110,7 @@ pub(super) fn loss_towards(peer: Incarnation, losses: &[(Route, u16)]) -> u16 {
 pub(super) fn start() -> std::io::Result<Callers> {
     let (callers, mut links) = mpsc::channel(128);
     thread::Builder::new().name("relay".to_owned()).spawn(move || {
-        super::cores::leave_share();
+        crate::cores::leave_share();
         tidepool_store::prefer_short_slices();
         let event_loop =
             Builder::new_current_thread().enable_all().build_local(LocalOptions::default());

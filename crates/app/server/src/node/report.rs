@@ -11,8 +11,8 @@ use tidepool_net::{Link, now};
 use tidepool_node::{LiveShard, Wait};
 use tidepool_pgwire::{Activity, Delivery, Signal};
 
-use super::Process;
 use super::hub::Hub;
+use super::state::Process;
 use super::tally::{COUNTERS, Cause, GAUGES, Metric, Tally};
 use crate::admin::{self, ForNode, Question};
 use crate::http::Monitored;
@@ -89,12 +89,6 @@ impl Process {
             }
         }
         Delivery::NoSuchSession
-    }
-
-    /// The answers of the shards that have joined.
-    pub(super) fn ask_each<T>(&self, ask: impl Fn(&mut LiveShard) -> T) -> Vec<T> {
-        let answers = self.hubs.iter().map(|hub| hub.core.lock().shard.live_mut().map(&ask));
-        answers.flatten().collect()
     }
 
     pub(super) fn sessions(&self) -> Sessions {

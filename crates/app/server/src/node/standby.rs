@@ -9,8 +9,8 @@ use tidepool_catalog::{Errand, standby_mark};
 use tidepool_txn::{Engine, closed_mark};
 use tokio::time::{sleep, timeout};
 
-use super::Process;
-use super::tasks::Outcome;
+use super::state::Process;
+use crate::error::Outcome;
 use crate::{Milestone, Operator, standby_time};
 
 const RETRY: Duration = Duration::from_millis(20);

@@ -9,7 +9,8 @@ use tidepool_base::Build;
 use tidepool_net::now;
 use tokio::time::sleep;
 
-use super::{Process, wait_at_most};
+use super::leaving::wait_at_most;
+use super::state::Process;
 use crate::http::Monitored;
 use crate::{Successor, this_build};
 

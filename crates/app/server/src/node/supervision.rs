@@ -21,10 +21,10 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::{MissedTickBehavior, timeout};
 
-use super::Process;
 use super::bell::News;
 use super::holders::Lapses;
 use super::observer;
+use super::state::Process;
 
 const TICK: Duration = Duration::from_millis(20);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);

@@ -15,11 +15,12 @@ use tidepool_txn::intent::Uncommitted;
 use tidepool_txn::{Engine, EngineError, Scan};
 use tokio::time::sleep;
 
-use super::Process;
 use super::engine::LocalEngine;
 use super::feed::{Refusal, read_rows};
+use super::state::Process;
 use crate::admin::{Question, answer};
-use crate::operator::Task;
+use crate::error::Outcome;
+use crate::task::Task;
 use crate::{Mark, Operator, Piece};
 
 /// Sending a piece takes the node's thread for well under a millisecond.
@@ -35,8 +36,6 @@ const MOST_SCANS_PER_PIECE: usize = 32;
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 const WRITERS_POLL: Duration = Duration::from_millis(5);
 const WATERMARK_POLLS: usize = 400;
-
-pub(super) type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
 /// Does the task on a link that was meant for the incarnation `me`.
 pub(super) async fn perform(

@@ -11,7 +11,7 @@ use tidepool_catalog::{
 use tidepool_txn::{Engine, LockMode, Premise, RowKey, Write};
 use tokio::time::{Instant, sleep};
 
-use super::tasks::Outcome;
+use crate::error::Outcome;
 use crate::{Basis, Overlap, Turn};
 
 const NO_ROW: &str = "a row to add to is missing";

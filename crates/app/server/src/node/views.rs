@@ -6,20 +6,23 @@ mod locks;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tidepool_base::TreeId;
 use tidepool_base::control::Member;
 use tidepool_catalog::{Catalog, Column, ObjectId, Viewer, VirtualSource, VirtualTable};
 use tidepool_node::{HotPage, QueuedRow};
 use tidepool_pgwire::Activity;
+use tidepool_store::PageCounts;
+use tidepool_store_client::Lane;
 use tidepool_types::{Context, KeyOrder, Type, Value};
 
 pub(super) use self::locks::Locks;
 use self::locks::{lock_waits, postgres_locks};
-use super::Process;
 use super::report::{Session, Sessions};
+use super::state::Process;
 use crate::NodeStatus;
-use crate::admin::ForNode;
-use crate::status::{Reached, ask_nodes};
+use crate::admin::{ForNode, ForStore, ask_nodes, ask_store};
+use crate::status::Reached;
 
 /// Between the ids of `information_schema` and those of users' objects.
 const FIRST_ID: u32 = 16000;
@@ -307,7 +310,7 @@ async fn index_progress(process: &Process, viewer: &Viewer) -> Rows {
     for Session { activity, .. } in answers.flat_map(|(_, it)| it.unwrap_or_default().sessions) {
         let Some(progress) = activity.index_progress else { continue };
         let tree = viewer.catalog.table(progress.table).map(|table| table.tree);
-        let stored = super::courier::stored_pages(process, tree.as_slice()).await;
+        let stored = stored_pages(process, tree.as_slice()).await;
         let blocks_done = progress.bytes / 8192;
         let blocks = blocks_done.max(stored.and_then(|it| it.first().copied()).unwrap_or(0));
         let phase = match (progress.is_waiting, progress.rows) {
@@ -433,4 +436,22 @@ impl Tree {
 
 fn milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
+}
+
+/// The holders of a slice have the same pages, but one may be behind.
+pub(super) async fn stored_pages(process: &Process, trees: &[TreeId]) -> Option<Vec<u64>> {
+    let book = process.options.cluster.book();
+    let addresses = Vec::from_iter(book.addresses().all().into_values());
+    let ask = |address| ask_store(address, &process.secret, ForStore::CountPages(trees.to_vec()));
+    let answers: Vec<Result<Option<PageCounts>, _>> =
+        join_all(addresses.iter().map(String::as_str).map(ask)).await;
+    let slices = book.map().placements(Lane::Page).len();
+    let of_tree = |position: usize| {
+        let of_slice = |slice: usize| {
+            let counts = answers.iter().flatten().flatten().filter(|counts| counts.len() == slices);
+            counts.filter_map(|counts| counts[slice].as_ref()?.get(position).copied()).max()
+        };
+        (0..slices).map(of_slice).sum()
+    };
+    (0..trees.len()).map(of_tree).collect()
 }

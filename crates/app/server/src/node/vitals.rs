@@ -10,12 +10,26 @@ use parking_lot::Mutex;
 use tidepool_base::Moment;
 use tidepool_net::{Receiver, Sender};
 
-use super::admission::Demand;
 use super::holders::Holders;
 use super::ports::Route;
 
 /// A shard whose step takes longer is presumed to be broken, and its node is left to be evicted.
 const LONGEST_STEP: Duration = Duration::from_secs(8);
+
+/// What a thread's clients want of it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    /// How many transactions wait to begin, and how long all have waited together.
+    pub queued: usize,
+    pub waited: Duration,
+    /// How many have left the queue before their turn.
+    pub given_up: u64,
+    pub running: f64,
+    /// Of the thread's time, without their background work.
+    pub share_of_regulars: f64,
+    pub login_cost: Duration,
+    pub waiting_logins: usize,
+}
 
 #[derive(Default)]
 pub(super) struct Vitals {

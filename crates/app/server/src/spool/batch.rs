@@ -11,7 +11,7 @@ use tidepool_catalog::{FeedKey, FeedRow};
 use tidepool_feed::LoggedChange;
 use tidepool_txn::RowKey;
 
-use super::Spool;
+use super::cursors::Spool;
 use crate::{Logs, Operator, Piece, ServerError};
 
 const PIECE_BYTES: usize = 256 << 10;

@@ -18,8 +18,7 @@ use tidepool_store_client::map::{FEW_STORES, StoreMap, StoreState};
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
-use super::placing::Amendment;
-use crate::admin::{self, ForStore, Question, ask_store};
+use crate::admin::{self, Amendment, ForStore, Question, ask_store};
 use crate::{ServerError, StoreOptions, StoreStatus, process};
 
 const RETRY: Duration = Duration::from_millis(20);
@@ -83,7 +82,7 @@ impl Arrival {
             copy_bytes_per_second: self.options.copy_bytes_per_second(),
             milestones: Default::default(),
             control: None,
-            http_address: crate::node::reachable(&self.options.http, &self.address),
+            http_address: process::reachable(&self.options.http, &self.address),
         }
     }
 

@@ -5,8 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tidepool_base::StoreId;
 use tidepool_membership::Command;
 use tidepool_store::planner::{self, Planner, Survey};
 use tidepool_store_client::map::{Handover, StoreState, Version};
@@ -14,24 +12,10 @@ use tidepool_store_client::{COPIES, StoreMap};
 use tokio::time::{sleep, timeout};
 
 use super::Store;
+use crate::admin::{Amended, Amendment};
 use crate::{ServerError, StoreStatus};
 
 pub(super) const PLANNING_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Amendment {
-    Enlist { store: Option<StoreId>, address: String, zone: Option<String> },
-    Remove(StoreId),
-}
-
-/// The store that it concerned and a map that has it, or why it was refused.
-pub(crate) type Amended = Result<(StoreId, Arc<StoreMap>), planner::Refusal>;
-
-impl Amendment {
-    pub fn outcome(answer: Amended) -> Result<(StoreId, Arc<StoreMap>), ServerError> {
-        answer.map_err(|refusal| ServerError::Refused(refusal.to_string()))
-    }
-}
 
 async fn on_another_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;

@@ -7,19 +7,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use tidepool_base::{Moment, TransactionId};
 use tidepool_txn::RowKey;
 
-pub(in crate::node) const LONG_WAIT: Duration = Duration::from_millis(10);
+use crate::node::hub::{LONG_WAIT, LongWaits};
+
 /// How many long waits are remembered once they have been served, and for how long.
 const REMEMBERED: (usize, Duration) = (16, Duration::from_secs(1));
 /// With so many of those, a row's queue is known to move, until none is served for a while.
 const MOVING: usize = 3;
 const STANDSTILL: Duration = Duration::from_millis(400);
-
-/// The transactions that have waited long for a row, and for how long so far.
-pub(in crate::node) type LongWaits = FxHashMap<TransactionId, (RowKey, Duration)>;
 
 #[derive(Default)]
 pub(super) struct Jams {

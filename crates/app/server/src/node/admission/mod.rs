@@ -6,7 +6,6 @@
 mod background;
 mod jams;
 mod leavers;
-mod line;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -27,11 +26,10 @@ use tidepool_txn::Interrupt;
 
 use self::background::{Background, Sharer, Turn};
 use self::jams::Jams;
-pub(super) use self::jams::{LONG_WAIT, LongWaits};
-pub(super) use self::line::{Line, Ticket};
 use self::queue::{Client, Queue, Strain};
 use super::hub::Hub;
 use super::logins::Cost;
+use super::vitals::Demand;
 
 /// Once clients have had this much of a round, new transactions wait for the next.
 const LONG_ROUND: Duration = Duration::from_millis(2);
@@ -47,21 +45,6 @@ const SATURATED: f64 = 0.75;
 const STEPS_AHEAD: (f64, Duration) = (3.0, Duration::from_micros(200));
 /// A connection that has lasted this long is a *regular*.
 const REGULAR: Duration = Duration::from_secs(1);
-
-/// What a thread's clients want of it.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Demand {
-    /// How many transactions wait to begin, and how long all have waited together.
-    pub queued: usize,
-    pub waited: Duration,
-    /// How many have left the queue before their turn.
-    pub given_up: u64,
-    pub running: f64,
-    /// Of the thread's time, without their background work.
-    pub share_of_regulars: f64,
-    pub login_cost: Duration,
-    pub waiting_logins: usize,
-}
 
 pub(super) struct Admission {
     hub: Arc<Hub>,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tidepool_base::Moment;
 
 use super::leavers::Leavers;
-use super::line::{Line, Ticket};
 use super::window::{Place, Window};
+use crate::node::line::{Line, Ticket};
 
 /// A saturated thread lets in as many transactions as it ends in this time. Fewer would make thinner batches.
 const RESIDENCE: Duration = Duration::from_millis(30);

@@ -7,10 +7,11 @@ use tidepool_base::{Incarnation, Moment, TransactionId, TreeId};
 use tidepool_txn::RowKey;
 
 use super::Lately;
-use super::jams::{Jams, LONG_WAIT, LongWaits};
+use super::jams::Jams;
 use super::leavers::Leavers;
 use super::queue::{Client, LONGEST_HOLD, Queue, Strain};
 use super::window::COUNTED_REVIEWS;
+use crate::node::hub::{LONG_WAIT, LongWaits};
 
 const TICK: Duration = Duration::from_millis(5);
 

@@ -24,8 +24,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use crate::node::Process;
-use crate::operator::Task;
+use crate::node::state::Process;
+use crate::task::Task;
 use crate::{Logs, Operator};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -89,7 +89,7 @@ pub(in crate::node) async fn read_rows(
 pub(super) async fn run_aside(process: Arc<Process>, capture: Capture) -> (FeedState, SqlError) {
     let ((mut report, failure), first) = (oneshot::channel(), capture.state().clone());
     let work = move || {
-        crate::node::cores::leave_share();
+        crate::cores::leave_share();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(LINK_THREADS).thread_name("capture-links").enable_all();
         let runtime = builder.build().ok()?;

@@ -1,7 +1,6 @@
 //! The scribe of the change feed: the one node in each epoch that holds the logs for it, runs its capture, and bounds it.
 
 mod capture;
-mod ways_back;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,7 +8,7 @@ use std::time::Duration;
 
 use tidepool_catalog::{Errand, FeedState};
 use tidepool_feed::Capture;
-use tidepool_node::{FeedInquiry, LiveShard};
+use tidepool_node::FeedInquiry;
 use tidepool_store_client::COPIES;
 use tidepool_txn::{Engine, EngineError};
 use tidepool_types::{Result, SqlError};
@@ -17,8 +16,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub(super) use self::capture::{Refusal, read_rows};
-pub(super) use self::ways_back::WaysBack;
-use super::Process;
+use super::state::Process;
+use super::ways_back::WaysBack;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,7 +26,7 @@ const MOST_OBSTRUCTED_ROUNDS: u32 = 100;
 
 /// Runs for ever, on the first shard of every node.
 pub(super) async fn keep(process: Arc<Process>, engine: Rc<dyn Engine>) {
-    tidepool_feed::ON_DECODING_THREAD.get_or_init(|| super::cores::leave_share);
+    tidepool_feed::ON_DECODING_THREAD.get_or_init(|| crate::cores::leave_share);
     let scribe = Scribe { process, engine, state: watch::Sender::new(None) };
     tokio::join!(
         scribe.keep_holding(),
@@ -57,10 +56,6 @@ fn is_lasting(error: &SqlError) -> bool {
 }
 
 impl Process {
-    pub(super) fn with_first_shard<T>(&self, work: impl FnOnce(&mut LiveShard) -> T) -> Option<T> {
-        self.hubs[0].core.lock().shard.live_mut().map(work)
-    }
-
     /// How much more data would fill the fullest store.
     pub(super) async fn free_bytes(&self) -> Option<u64> {
         let stores = self.options.cluster.book().ask_all(&self.secret).await.ok()?;

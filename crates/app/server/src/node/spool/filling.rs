@@ -6,7 +6,7 @@ use tidepool_base::{Change, TreeId};
 use tidepool_txn::RowKey;
 use tokio::sync::oneshot;
 
-use crate::node::Process;
+use crate::node::state::Process;
 use crate::spool::Packed;
 use crate::{Amendment, Logs, Mark, ServerError};
 
@@ -29,7 +29,7 @@ impl From<ServerError> for Failure {
 pub(super) async fn add_batch_aside(process: Arc<Process>) -> Result<(), Failure> {
     let (report, outcome) = oneshot::channel();
     let work = move || {
-        crate::node::cores::leave_share();
+        crate::cores::leave_share();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
         report.send(runtime.block_on(add_batch(&process))).ok()
     };

@@ -16,8 +16,8 @@ use tidepool_txn::{Engine, Premise, RowKey, Write, closed_mark};
 use tokio::time::{Instant, sleep};
 
 pub(super) use self::ticks::tick_now;
-use super::Process;
-use super::tasks::Outcome;
+use super::state::{Gauges, Process};
+use crate::error::Outcome;
 use crate::{Amendment, Spool};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,16 +28,6 @@ const OUTAGE: Duration = Duration::from_secs(2);
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a backup may be silent, or the stores without room, before that counts as lasting.
 const PATIENCE: Duration = Duration::from_secs(30);
-
-/// For the status. Only the scribe has any.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Gauges {
-    pub bytes: u64,
-    /// Of the budget that is nearest to being used up.
-    pub percent: u64,
-    pub gaps: u64,
-    pub standstill_seconds: u64,
-}
 
 fn decode(row: Option<tidepool_base::Row>) -> Outcome<Spool> {
     Ok(row.map_or(Ok(Spool::default()), |row| Spool::from_row(&row))?)

@@ -8,7 +8,7 @@ use tidepool_txn::{Premise, Write};
 use tokio::time::sleep;
 
 use super::Scribe;
-use crate::node::tasks::Outcome;
+use crate::error::Outcome;
 use crate::{Sighting, Tick};
 
 const INTERVAL: Duration = Duration::from_millis(20);

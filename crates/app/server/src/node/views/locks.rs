@@ -14,8 +14,8 @@ use tidepool_types::{Value, timestamp_from_unix_micros};
 
 use super::{Rows, ask_members, milliseconds, query, row};
 use crate::admin::ForNode;
-use crate::node::Process;
 use crate::node::report::{Session, Sessions};
+use crate::node::state::Process;
 
 #[derive(Default)]
 pub(crate) struct Locks {

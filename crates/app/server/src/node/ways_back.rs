@@ -11,7 +11,7 @@ const MOST_LENGTHS: usize = 3600;
 
 /// What the last look found. Only the scribe looks.
 #[derive(Default)]
-pub(in crate::node) struct WaysBack {
+pub(super) struct WaysBack {
     pub stopped: u64,
     /// The lengths of the stream that the hindmost has yet to confirm, and when each was first seen.
     unconfirmed: Vec<(u64, Instant)>,

@@ -18,12 +18,12 @@ const MEMORY: Duration = Duration::from_secs(2);
 const SIGNIFICANT_BITS: u32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::node) struct Ticket {
+pub(super) struct Ticket {
     pub arrival: Moment,
     number: u64,
 }
 
-pub(in crate::node) struct Line<Waiter> {
+pub(super) struct Line<Waiter> {
     waiters: BTreeMap<Ticket, Waiter>,
     arrivals: u64,
     /// The waits after which clients have given up, and until when each counts.

@@ -43,7 +43,7 @@ impl CoreShare {
 
     /// Confines the calling thread, unless the share has too few cores for the node's `threads`.
     /// If all the nodes' threads would fill most of the machine, each gets one core.
-    pub(super) fn enter(self, thread: usize, threads: usize) {
+    pub(crate) fn enter(self, thread: usize, threads: usize) {
         let Ok(allowed) = sched_getaffinity(Some(getpid())) else { return };
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         if cores.len() / self.parts >= threads {
@@ -59,7 +59,7 @@ impl CoreShare {
 }
 
 /// For a thread that an event loop has started: it may run wherever the process may.
-pub(super) fn leave_share() {
+pub(crate) fn leave_share() {
     sched_getaffinity(Some(getpid())).and_then(|allowed| sched_setaffinity(None, &allowed)).ok();
 }
 
