@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 941: 912 fixed, 9 refused, 7 left, 13 no bug.
+Of 942: 913 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -366,6 +366,7 @@ Of 941: 912 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [With a CACHE, 192 shards queued for seconds at a sequence's counter](blocks-too-small-for-their-queue.md) | fixed |
 | promise | [A cancelled commit waited up to 2 s for locks that it no longer wanted](cancelled-commit-waits-for-its-pages.md) | fixed |
 | promise | [A demoted node that had nearly recovered never got its share back](demoted-for-ever.md) | fixed |
+| promise | [Slow nodes were demoted and restored every few seconds](demotions-flap.md) | fixed |
 | promise | [Some bad input gave XX000, and the fuzzer passed it](internal-errors-for-bad-input.md) | fixed |
 | promise | [A node that lost packets was not demoted while it used the relay](lossy-node-behind-the-relay.md) | fixed |
 | promise | [The superuser could be crowded out, or lock itself out](no-way-in-for-the-superuser.md) | fixed |

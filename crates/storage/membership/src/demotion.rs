@@ -1,5 +1,8 @@
 //! Which member is so much slower than the rest that they are better off with its share.
 //!
+//! Each change takes an epoch, which costs all members. So only a member that hurts them is demoted at once.
+//! Other changes are rationed, and share their epochs.
+//!
 //! **Invariant.** The demoted are a minority, and there is no verdict without at least two other members to
 //! compare with. Nothing here bears on safety: a demoted member keeps its lease, and goes through each
 //! epoch like any other.
@@ -8,10 +11,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidepool_base::control::{Duty, Member, Slowness, View};
-use tidepool_base::{Epoch, Incarnation, Moment, planted};
+use tidepool_base::{Epoch, Format, Incarnation, Moment, planted};
 
 use crate::reports::{Reports, Strain};
-use crate::timing::{FIRST_DEMOTION, LONGEST_DEMOTION, RELAPSE_MEMORY, SETTLING, SLOW_STANDING};
+use crate::timing::{
+    CHANGE_INTERVAL_PER_MEMBER, FIRST_DEMOTION, LONGEST_CHANGE_INTERVAL, LONGEST_DEMOTION,
+    MILD_STANDING, RELAPSE_MEMORY, RESTLESS_STANDING, SETTLING, SLOW_STANDING,
+};
 use crate::{Command, State};
 
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -21,6 +27,8 @@ const LEAST_LOSS_PER_MILLE: u32 = 25;
 const OUTLIER_RATIO: u32 = 4;
 /// A slow member holds up everyone, so the less its share is missed, the longer it must be prompt. Up to so many times.
 const MOST_CAUTION: u32 = 8;
+/// So many changes of one kind may come in a row.
+const BURST: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Demotions {
@@ -28,6 +36,31 @@ pub(crate) struct Demotions {
     last_review: Moment,
     /// The newest epoch, and when it began.
     epoch: (Epoch, Moment),
+    /// For epochs that relieve the cluster of a member that hurts it. Without it, the evidence must be stronger.
+    urgent: Allowance,
+    /// For all other changes, which wait for it.
+    optional: Allowance,
+    /// Whether the last proposal is to be charged to each of those, if it makes the next epoch.
+    proposed: Option<(Epoch, [bool; 2])>,
+}
+
+/// A token bucket of [`BURST`] epochs, as the time when it will be full again.
+#[derive(Default)]
+struct Allowance(Moment);
+
+impl Allowance {
+    fn is_spent(&self, now: Moment, interval: Duration) -> bool {
+        self.0 - now > interval * (BURST - 1)
+    }
+
+    fn charge(&mut self, now: Moment, interval: Duration) {
+        self.0 = (self.0.max(now) + interval).min(now + interval * BURST);
+    }
+}
+
+/// An epoch costs more with each member, and one member's share is missed less.
+fn change_interval(view: &View) -> Duration {
+    (CHANGE_INTERVAL_PER_MEMBER * view.members.len() as u32).min(LONGEST_CHANGE_INTERVAL)
 }
 
 #[derive(Default)]
@@ -35,9 +68,41 @@ struct Case {
     is_demoted: bool,
     /// For how long it has deserved the other duty.
     evidence: Duration,
+    /// For how long it has hurt the others, up to [`SLOW_STANDING`].
+    harm: Duration,
     /// For how long it must be prompt to get its share back.
     term: Duration,
     restored_at: Option<Moment>,
+}
+
+impl Case {
+    /// Of a member with a share. Evidence fades no faster than it grew, so one that is slow by fits and starts is caught too.
+    fn weigh(&mut self, severity: Option<Severity>, elapsed: Duration, is_restless: bool) {
+        self.evidence = match severity {
+            Some(_) => (self.evidence + elapsed).min(MILD_STANDING),
+            None => self.evidence.saturating_sub(elapsed),
+        };
+        self.harm = match severity {
+            None => self.harm.saturating_sub(elapsed),
+            Some(Severity::Mild) => self.harm.saturating_sub(elapsed / 2),
+            Some(Severity::Harmful) if is_restless => {
+                self.harm + elapsed.mul_f64(SLOW_STANDING.div_duration_f64(RESTLESS_STANDING))
+            }
+            Some(Severity::Harmful | Severity::Crippling) => self.harm + elapsed,
+        }
+        .min(SLOW_STANDING);
+    }
+
+    /// Of a demoted member.
+    fn credit(&mut self, pace: &Pace, elapsed: Duration, term: Duration) {
+        self.evidence = match pace {
+            Pace::Prompt => self.evidence + elapsed,
+            Pace::Tolerable => self.evidence + elapsed / 2,
+            Pace::Unclear => self.evidence.saturating_sub(elapsed),
+            Pace::Slow(..) => self.evidence.saturating_sub(8 * elapsed),
+        }
+        .min(term);
+    }
 }
 
 #[derive(PartialEq, Eq)]
@@ -46,11 +111,39 @@ enum Pace {
     /// Slower than the others, but not by enough to be demoted for it.
     Tolerable,
     Unclear,
-    Slow(Slowness),
+    Slow(Slowness, Severity),
+}
+
+/// Each is twice as slow as the one before.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Severity {
+    /// As a machine that has lost half its time to other tenants. That mostly passes before an epoch has paid for itself.
+    Mild,
+    Harmful,
+    Crippling,
+}
+
+impl Severity {
+    /// Of a measure that is so many times the most that is tolerated.
+    fn of(excess: u128) -> Severity {
+        match excess {
+            ..2 => Severity::Mild,
+            2..4 => Severity::Harmful,
+            4.. => Severity::Crippling,
+        }
+    }
+}
+
+/// The members that deserve the other duty.
+#[derive(Default)]
+struct Due {
+    harmful: Vec<(Slowness, Incarnation)>,
+    mild: Vec<(Slowness, Incarnation)>,
+    recovered: Vec<Incarnation>,
 }
 
 impl Demotions {
-    /// Returns at most one change, since the next is judged by how the cluster fares after that.
+    /// All changes that are due share one epoch.
     pub fn review(&mut self, now: Moment, state: &State, reports: &Reports) -> Option<Command> {
         if now - self.last_review < INTERVAL {
             return None;
@@ -64,46 +157,88 @@ impl Demotions {
         if now - self.epoch.1 < SETTLING {
             return None;
         }
+        let due = self.judge(now, elapsed, view, reports);
+        let (duties, epoch) = (self.choose(now, state, due), view.epoch);
+        match duties[..] {
+            [] => None,
+            [_, _, ..] if state.format() >= Format(16) => Some(Command::Reassign { duties, epoch }),
+            [(member, duty), ..] => Some(Command::Assign { member, duty, epoch }),
+        }
+    }
 
-        let (field, mut due) = (Field::of(view, reports), Vec::new());
+    fn judge(&mut self, now: Moment, elapsed: Duration, view: &View, reports: &Reports) -> Due {
+        let (field, mut due) = (Field::of(view, reports), Due::default());
         let count = |has_duty: fn(&Member) -> bool| {
             view.members.iter().filter(|it| has_duty(it)).count() as u32
         };
         let caution = (count(Member::is_staying) / (2 * count(Member::is_demoted)).max(1))
             .clamp(1, MOST_CAUTION);
-        for member in view.members.iter().filter(|it| !it.is_leaving()) {
-            let case = self.cases.entry(member.incarnation).or_default();
-            match (field.pace_of(member.incarnation).unwrap_or(Pace::Unclear), case.is_demoted) {
-                (Pace::Slow(slowness), false) => {
-                    case.evidence = (case.evidence + elapsed).min(SLOW_STANDING);
-                    if case.evidence == SLOW_STANDING && state.can_spare(0, 1) {
-                        due.push((Some(slowness), member.incarnation));
+        let is_restless = self.urgent.is_spent(now, change_interval(view));
+        for member in view.members.iter().filter(|it| !it.is_leaving()).map(|it| it.incarnation) {
+            let case = self.cases.entry(member).or_default();
+            match field.pace_of(member).unwrap_or(Pace::Unclear) {
+                pace if case.is_demoted => {
+                    let term = LONGEST_DEMOTION.min(case.term * caution);
+                    case.credit(&pace, elapsed, term);
+                    due.recovered.extend((case.evidence == term).then_some(member));
+                }
+                Pace::Slow(slowness, severity) => {
+                    case.weigh(Some(severity), elapsed, is_restless);
+                    if case.harm == SLOW_STANDING {
+                        due.harmful.push((slowness, member));
+                    } else if case.evidence == MILD_STANDING {
+                        due.mild.push((slowness, member));
                     }
                 }
-                // So that a node which is slow by fits and starts is caught too.
-                (_, false) => case.evidence = case.evidence.saturating_sub(elapsed),
-                (pace @ (Pace::Prompt | Pace::Tolerable), true) => {
-                    case.evidence += if pace == Pace::Prompt { elapsed } else { elapsed / 2 };
-                    let term = LONGEST_DEMOTION.min(case.term * caution);
-                    due.extend((case.evidence >= term).then_some((None, member.incarnation)));
-                }
-                (Pace::Unclear, true) => case.evidence = case.evidence.saturating_sub(elapsed),
-                (Pace::Slow(_), true) => case.evidence = case.evidence.saturating_sub(8 * elapsed),
+                _ => case.weigh(None, elapsed, is_restless),
             }
         }
-        let (slowness, member) = due.into_iter().max()?;
-        let duty = slowness.map_or(Duty::Full, Duty::Demoted);
-        Some(Command::Assign { member, duty, epoch: view.epoch })
+        due
+    }
+
+    /// The changes to make now, the most pressing first.
+    fn choose(&mut self, now: Moment, state: &State, mut due: Due) -> Vec<(Incarnation, Duty)> {
+        // Members that have recovered must not keep the room from one that hurts.
+        let lacks_room = !due.harmful.is_empty() && !state.can_spare(0, due.harmful.len());
+        if self.optional.is_spent(now, change_interval(&state.view)) {
+            due.mild.clear();
+            due.recovered.retain(|_| lacks_room);
+        }
+        let has_room =
+            |for_more: &usize| state.can_spare(0, for_more.saturating_sub(due.recovered.len()));
+        let room = (1..=due.harmful.len() + due.mild.len()).take_while(has_room).count();
+        due.harmful.sort_unstable_by(|a, b| b.cmp(a));
+        due.mild.sort_unstable_by(|a, b| b.cmp(a));
+        let slow = due.harmful.iter().chain(&due.mild).take(room);
+        let demoted = slow.map(|&(slowness, member)| (member, Duty::Demoted(slowness)));
+        let restored = due.recovered.iter().map(|&member| (member, Duty::Full));
+        let duties = match lacks_room {
+            true => Vec::from_iter(restored.chain(demoted)),
+            false => Vec::from_iter(demoted.chain(restored)),
+        };
+        let urgent = room.min(due.harmful.len());
+        if !duties.is_empty() {
+            self.proposed = Some((state.view.epoch, [urgent > 0, duties.len() > urgent]));
+        }
+        duties
     }
 
     fn follow(&mut self, now: Moment, view: &View) {
+        if let Some((epoch, kinds)) = self.proposed.take()
+            && epoch.0 + 1 == view.epoch.0
+        {
+            let allowances = [&mut self.urgent, &mut self.optional].into_iter().zip(kinds);
+            for (allowance, _) in allowances.filter(|(_, is_charged)| *is_charged) {
+                allowance.charge(now, change_interval(view));
+            }
+        }
         self.cases.retain(|&member, _| view.member_with(member).is_some_and(|it| !it.is_leaving()));
         for member @ Member { name, duty, .. } in &view.members {
             let case = self.cases.entry(member.incarnation).or_default();
             if std::mem::replace(&mut case.is_demoted, member.is_demoted()) == case.is_demoted {
                 continue;
             }
-            case.evidence = Duration::ZERO;
+            (case.evidence, case.harm) = (Duration::ZERO, Duration::ZERO);
             if let Duty::Demoted(slowness) = duty {
                 // It may be slow only under load, and so look well whenever it has none.
                 case.term = match case.restored_at.is_some_and(|at| now - at < RELAPSE_MEMORY) {
@@ -158,16 +293,18 @@ impl<'a> Field<'a> {
         let most_loss = LEAST_LOSS_PER_MILLE.max(usual_loss * ratio);
         let (time, loss) =
             (own.round_trip.saturating_sub(self.excuse(member)), u32::from(own.loss_per_mille));
+        // Each lost packet holds up all that follow it, so no such loss is mild.
+        let excess_loss = 2 * u128::from(loss / most_loss);
         // Its bulk would delay and crowd out the other packets of any node.
         let fills_its_link = self.reports.strain(member).is_some_and(|it| it.fills_its_link);
         Some(if fills_its_link && (time >= most_time || loss >= most_loss) {
             Pace::Unclear
         } else if time >= most_time {
-            Pace::Slow(Slowness::Delay {
-                millis: own.round_trip.as_millis().try_into().unwrap_or(u16::MAX),
-            })
+            let millis = own.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
+            let excess = (time.as_nanos() / most_time.as_nanos()).max(excess_loss);
+            Pace::Slow(Slowness::Delay { millis }, Severity::of(excess))
         } else if loss >= most_loss {
-            Pace::Slow(Slowness::Loss { per_mille: own.loss_per_mille })
+            Pace::Slow(Slowness::Loss { per_mille: own.loss_per_mille }, Severity::of(excess_loss))
         } else if loss > most_loss / 2 {
             Pace::Unclear
         } else if time > most_time / 2 {
@@ -213,6 +350,8 @@ mod tests {
         /// In milliseconds: lag, ran and waited.
         strain: fn(u32) -> [u64; 3],
         slow_by: Duration,
+        /// The round trip between two sound nodes.
+        usual: Duration,
         is_exporting: bool,
         /// From one node to another.
         loss_per_mille: fn(u32, u32) -> u16,
@@ -220,13 +359,15 @@ mod tests {
 
     impl Cluster {
         fn of(nodes: u64) -> Cluster {
-            let (state, demotions) = (State::of_nodes(nodes), Demotions::default());
+            let (mut state, demotions) = (State::of_nodes(nodes), Demotions::default());
+            state.apply(0, &Proposal { term: 0, command: Command::Upgrade { format: Format(16) } });
             let mut cluster = Cluster {
                 now: Moment::ZERO,
                 state,
                 demotions,
                 strain: |_| [0; 3],
                 slow_by: Duration::from_millis(50),
+                usual: Duration::ZERO,
                 is_exporting: false,
                 loss_per_mille: |_, _| 0,
             };
@@ -236,13 +377,17 @@ mod tests {
 
         /// The `slow` nodes each add `slow_by` to their links. Returns who is demoted at the end.
         fn run(&mut self, millis: u64, slow: &[u32]) -> Vec<u32> {
-            let delay = |node: Incarnation| self.slow_by * slow.contains(&node.0).into();
+            let slow_by = self.slow_by;
+            self.run_with(millis, |node| slow_by * slow.contains(&node.0).into())
+        }
+
+        fn run_with(&mut self, millis: u64, delay: impl Fn(Incarnation) -> Duration) -> Vec<u32> {
             for _ in 0..millis / 50 {
                 self.now += Duration::from_millis(50);
                 let (view, mut reports) = (&self.state.view, Reports::default());
                 for from in view.shards() {
                     let peers = view.shards().map(|peer| {
-                        let round_trip = Some(delay(from) + delay(peer));
+                        let round_trip = Some(self.usual + delay(from) + delay(peer));
                         let loss_per_mille = (self.loss_per_mille)(from.0, peer.0);
                         PeerReport { peer, round_trip, loss_per_mille }
                     });
@@ -277,8 +422,60 @@ mod tests {
         assert_eq!(cluster.run(1200, &[]), [0; 0]);
 
         let mut cluster = Cluster::of(24);
-        assert_eq!(cluster.run(9000, &[1, 2, 3, 4, 5, 6, 7]).len(), 7);
-        assert_eq!(cluster.run(6000, &[]).len(), 4);
+        assert_eq!(cluster.run(1100, &[1, 2, 3, 4, 5, 6, 7]).len(), 7);
+        let epoch = cluster.state.view.epoch;
+        assert_eq!(cluster.run(4000, &[]).len(), 7);
+        assert_eq!(cluster.run(1200, &[]), [0; 0]);
+        assert_eq!(cluster.state.view.epoch.0, epoch.0 + 1);
+    }
+
+    /// 48 rented machines with round trips of 5 ms. At any time a quarter are slower, by up to `most_millis`,
+    /// for 2 to 8 s each. Returns the cluster after five minutes, and how many epochs those took.
+    fn among_other_tenants(most_millis: u64) -> (Cluster, u32) {
+        let mut cluster = Cluster { usual: Duration::from_millis(5), ..Cluster::of(48) };
+        let first = cluster.state.view.epoch;
+        for second in 0..300 {
+            cluster.run_with(1000, |Incarnation(node)| {
+                let spell = (second + u64::from(node)) / (2 + u64::from(node) % 7);
+                let mix = |it: u64| (it ^ it >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                let random = mix(mix(spell << 8 | u64::from(node))) >> 32;
+                Duration::from_millis(u64::from(random % 4 == 0) * (random / 4 % most_millis))
+            });
+        }
+        let epochs = cluster.state.view.epoch.0 - first.0;
+        (cluster, epochs)
+    }
+
+    #[test]
+    fn spells_of_mild_slowness_cost_no_epoch() {
+        assert_eq!(among_other_tenants(35).1, 0);
+    }
+
+    #[test]
+    fn many_worse_spells_cost_few_epochs_and_a_crippled_node_still_goes_at_once() {
+        let (mut cluster, epochs) = among_other_tenants(50);
+        assert!((1..=30).contains(&epochs), "{epochs} epochs");
+        let victim = cluster.state.view.members.iter().find(|it| it.is_staying()).unwrap();
+        let victim = victim.incarnation.0;
+        cluster.slow_by = Duration::from_millis(80);
+        assert!(cluster.run(1600, &[victim]).contains(&victim));
+        assert_eq!(cluster.run(600_000, &[]), [0; 0]);
+    }
+
+    #[test]
+    fn a_node_that_stays_mildly_slow_is_demoted_in_the_end() {
+        let mut cluster = Cluster { slow_by: Duration::from_millis(12), ..Cluster::of(3) };
+        assert_eq!(cluster.run(29_000, &[1]), [0; 0]);
+        assert_eq!(cluster.run(1100, &[1]), [1]);
+    }
+
+    #[test]
+    fn a_recovered_node_makes_room_for_a_slow_one_though_changes_are_rationed() {
+        let mut cluster = Cluster::of(5);
+        assert_eq!(cluster.run(1100, &[1, 2]), [1, 2]);
+        cluster.demotions.optional.0 = cluster.now + Duration::from_secs(60);
+        assert_eq!(cluster.run(9000, &[]), [1, 2]);
+        assert_eq!(cluster.run(1100, &[3]), [3]);
     }
 
     #[test]
@@ -291,13 +488,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_minority_is_demoted_and_one_at_a_time() {
+    fn only_a_minority_is_demoted() {
         assert_eq!(Cluster::of(2).run(9000, &[1]), [0; 0]);
         assert_eq!(Cluster::of(3).run(9000, &[1, 2]), [0; 0]);
         assert_eq!(Cluster::of(5).run(9000, &[1, 2, 3, 4, 5]), [0; 0]);
         let mut cluster = Cluster::of(5);
-        assert_eq!(cluster.run(1400, &[2, 4]), [4]);
-        assert_eq!(cluster.run(400, &[2, 4]), [2, 4]);
+        assert_eq!(cluster.run(1100, &[2, 4]), [2, 4]);
         assert_eq!(cluster.run(9000, &[1, 2, 4]), [2, 4]);
         cluster.state.evict(5);
         assert_eq!(cluster.run(9000, &[2, 4]), [4]);

@@ -151,6 +151,8 @@ pub enum Command {
     Admit(Build, Changes),
     /// All members are to make way for nodes of that build. It is void while they are making way for another.
     Rollout(Build),
+    /// Several of `Assign` in one epoch. It waits for format 16.
+    Reassign { duties: Vec<(Incarnation, Duty)>, epoch: Epoch },
 }
 
 /// Changes that make one epoch between them. Any that no longer applies is skipped.
@@ -211,8 +213,10 @@ impl State {
             Command::NextEpoch { spent } => {
                 self.view.epoch = self.view.epoch.max(Epoch(spent.0 + 1))
             }
-            Command::Assign { epoch, .. } if *epoch != self.view.epoch => {}
-            Command::Assign { member, duty, .. } => self.assign(*member, *duty),
+            Command::Assign { epoch, .. } | Command::Reassign { epoch, .. }
+                if *epoch != self.view.epoch => {}
+            Command::Assign { member, duty, .. } => self.assign(&[(*member, *duty)]),
+            Command::Reassign { duties, .. } => self.assign(duties),
         }
         if *self != before {
             self.revision += 1;
@@ -352,10 +356,12 @@ impl State {
         }
     }
 
-    fn assign(&mut self, incarnation: Incarnation, duty: Duty) {
+    fn assign(&mut self, duties: &[(Incarnation, Duty)]) {
         let members_before = self.view.members.clone();
-        let is_it = |it: &&mut Member| it.incarnation == incarnation && !it.is_leaving();
-        self.view.members.iter_mut().filter(is_it).for_each(|member| member.duty = duty);
+        for &(incarnation, duty) in duties {
+            let is_it = |it: &&mut Member| it.incarnation == incarnation && !it.is_leaving();
+            self.view.members.iter_mut().filter(is_it).for_each(|member| member.duty = duty);
+        }
         self.keep_the_demoted_a_minority();
         self.view.epoch.0 += u32::from(self.view.members != members_before);
     }

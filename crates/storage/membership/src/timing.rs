@@ -73,8 +73,18 @@ pub const LOSS_STANDING_AFTER_OUTAGE: Duration = Duration::from_secs(2);
 /// How long what a member has observed counts after it arrived.
 pub const REPORT_LIFE: Duration = Duration::from_millis(500);
 
-/// How long a member must be an outlier before it is demoted. One stall shows in the reports for half as long.
+/// How long a member must hurt the others before it is demoted. One stall shows in the reports for half as long.
 pub const SLOW_STANDING: Duration = Duration::from_millis(1000);
+
+/// The same after several such demotions in a row, unless it cripples them.
+pub const RESTLESS_STANDING: Duration = Duration::from_secs(8);
+
+/// How long a member must be an outlier, if it is only just one.
+pub const MILD_STANDING: Duration = Duration::from_secs(30);
+
+/// In the long run, changes of duty that can wait are this far apart.
+pub const CHANGE_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(1);
+pub const LONGEST_CHANGE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How long after the start of an epoch no one's pace is judged.
 pub const SETTLING: Duration = Duration::from_millis(500);
@@ -83,7 +93,7 @@ pub const SETTLING: Duration = Duration::from_millis(500);
 /// loses its share again within the last of these.
 pub const FIRST_DEMOTION: Duration = Duration::from_secs(4);
 pub const LONGEST_DEMOTION: Duration = Duration::from_secs(512);
-pub const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
+pub const RELAPSE_MEMORY: Duration = Duration::from_secs(600);
 
 /// A node that is evicted again before it has been back for this long is flapping.
 pub const STEADY_LIFE: Duration = Duration::from_secs(15);

@@ -50,11 +50,16 @@ impl PostponedView {
 }
 
 fn awaits_others(old: &View, new: &View, me: Incarnation) -> bool {
+    let pairs = || old.members.iter().zip(&new.members);
+    let is_demotion = |(was, is): (&Member, &Member)| was.is_staying() && is.is_demoted();
     let may_wait = |(was, is): (&Member, &Member)| {
-        let is_demotion = was.incarnation == is.incarnation && was.is_staying() && is.is_demoted();
-        was == is || is_demotion && !is.shards().any(|it| it == me)
+        let is_another = !is.shards().any(|it| it == me);
+        let is_restoration = was.is_demoted() && is.is_staying();
+        was == is
+            || was.incarnation == is.incarnation
+                && (is_restoration || is_demotion((was, is)) && is_another)
     };
     new.members.len() >= old.members.len()
-        && new.members != old.members
-        && old.members.iter().zip(&new.members).all(may_wait)
+        && (new.members.len() > old.members.len() || pairs().any(is_demotion))
+        && pairs().all(may_wait)
 }
