@@ -8,7 +8,7 @@ use tidepool_txn::{RowKey, TableLock};
 use tidepool_types::Result;
 
 use crate::stored::{self, GARBAGE, OBJECT_IDS, OBJECTS, TRANSACTION_NUMBERS};
-use crate::{Errand, Index, LiveTrees, Object, ObjectId, Table};
+use crate::{Database, Errand, Index, LiveTrees, Object, ObjectId, Table};
 
 /// The reserved trees whose rows must last. All are empty until the first DDL.
 pub const CATALOG_TREES: [TreeId; 6] =
@@ -120,4 +120,27 @@ impl Inventory {
 /// The definition in a row of [`OBJECTS`], if it has one.
 pub fn object_in(row: &[u8]) -> Result<Option<Object>> {
     stored::decode(row)
+}
+
+/// Each object that lies in a lasting schema, with the names of its database, its schema and itself. `rows` are all of [`OBJECTS`].
+pub fn named_objects<'a>(
+    rows: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> Result<Vec<([String; 3], Object)>> {
+    let mut databases = BTreeMap::from(Database::built_in().map(|it| (it.id, it.name)));
+    let (mut schemas, mut members) = (BTreeMap::new(), Vec::new());
+    for (key, row) in rows {
+        match stored::subject_of(key).zip(stored::decode(row)?) {
+            Some((_, Object::Database(it))) => _ = databases.insert(it.id, it.name.clone()),
+            Some((at, Object::Schema(it))) => _ = schemas.insert(at, it.name.clone()),
+            Some(((database, _), object)) => members.push((database, object)),
+            None => {}
+        }
+    }
+    let named = |(database, object): (ObjectId, Object)| {
+        let id = object.schema()?;
+        let built_in = (id == ObjectId::PUBLIC_SCHEMA).then_some("public");
+        let schema = schemas.get(&(database, id)).map(String::as_str).or(built_in)?;
+        Some(([databases.get(&database)?, schema, object.name()].map(str::to_owned), object))
+    };
+    Ok(members.into_iter().filter_map(named).collect())
 }

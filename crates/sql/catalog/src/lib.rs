@@ -87,7 +87,7 @@ pub use feed::{
 };
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{
-    CATALOG_TREES, Inventory, RESTORE_STATE, object_in, pairing_row, standby_mark,
+    CATALOG_TREES, Inventory, RESTORE_STATE, named_objects, object_in, pairing_row, standby_mark,
     table_locks_of_changes,
 };
 pub use layout::{EntryList, IndexEntry};

@@ -124,6 +124,7 @@ mod takeovers;
 mod threads;
 mod thresholds;
 mod two_phase;
+mod undoing;
 mod unfinished_work;
 mod upgrades;
 mod views;

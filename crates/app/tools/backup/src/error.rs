@@ -221,6 +221,22 @@ pub enum Error {
     NotDeposed,
     #[error("the spool has not kept this site's last commits. Compare its tables with the other's")]
     NotKept,
+    #[error(
+        "{0:?} is no name of a table. Write TABLE, SCHEMA.TABLE or DATABASE.SCHEMA.TABLE, as in SQL"
+    )]
+    MalformedTable(String),
+    #[error("the backup has no table {0} at that moment")]
+    NoTable(String),
+    #[error("several tables have that name, so give one in full: {0}")]
+    SeveralTables(String),
+    #[error("this cluster has been given a restore of other tables; restore into a new one")]
+    OtherTables,
+    #[error(
+        "a paired standby must be current, so it can't have a --delay. Keep a second one for that"
+    )]
+    PairedDelay,
+    #[error("the next segment is younger than the standby's delay")]
+    NotDue,
     #[error("cannot print")]
     Output(#[source] std::io::Error),
 }

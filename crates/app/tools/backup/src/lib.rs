@@ -25,6 +25,7 @@ mod plan;
 mod restore;
 mod roles;
 mod rows;
+mod selection;
 mod shipping;
 mod slots;
 mod standby;

@@ -31,9 +31,9 @@ pub(crate) async fn write(
     jobs: usize,
     progress: &ProgressBar,
 ) -> Result<(), Error> {
-    let (files, taken) = (0..plan.goal.manifest.row_files, target.taken_lanes().await?);
+    let (files, taken) = (plan.row_files.iter().copied(), target.taken_lanes().await?);
     if taken.contains(&Lane::Trees.key()) {
-        progress.inc(files.end);
+        progress.inc(files.len() as u64);
         return Ok(());
     }
     expect_no_other_writer(target, &plan.blueprints, false).await?;

@@ -1,6 +1,6 @@
 //! Choosing what to restore, and reading all of it once to see that it is whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -18,11 +18,14 @@ use crate::coverage::Coverage;
 use crate::history::{self, History};
 use crate::large::Outcomes;
 use crate::pages::Blueprints;
+use crate::selection::{Contents, Selection};
 use crate::survey::Survey;
 use crate::target::Position;
 use crate::{Error, cores, dispute, jobs_for, moments, survey};
 
 const SEGMENTS_READ_AHEAD: usize = 4;
+
+type Outlines = BTreeMap<TreeId, Vec<Outline>>;
 
 /// A base, and where to stop in its log. Runs with the same goal take the same turns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,20 +123,29 @@ pub(crate) struct Plan {
     pub outcomes: Arc<Outcomes>,
     /// The number of each piece's file, by its first key.
     pub pieces: BTreeMap<RowKey, u64>,
+    /// The numbers of the base's files that are needed.
+    pub row_files: BTreeSet<u64>,
+    /// The trees whose rows are restored, unless all are.
+    selected: Option<BTreeSet<TreeId>>,
     coverage: Coverage,
     pub history: History,
 }
 
 impl Plan {
     /// Fails if another series has commits from before the goal that the goal lacks.
-    pub async fn choose(archive: &Archive, wish: Wish, consent: &Consent) -> Result<Plan, Error> {
+    pub async fn choose(
+        archive: &Archive,
+        wish: Wish,
+        tables: &Selection,
+        consent: &Consent,
+    ) -> Result<Plan, Error> {
         if let Some(folder) = &consent.folder {
             let mut surveys = survey::all(archive).await?;
             surveys.retain(|it| it.is_complete() && consent.allows(&it.series.name));
             if surveys.is_empty() {
                 return Err(Error::NoBackup(format!("{}/{folder}", archive.place)));
             }
-            return Plan::check(archive, Goal::choose(archive, surveys, wish).await?).await;
+            return Plan::check(archive, Goal::choose(archive, surveys, wish).await?, tables).await;
         }
         let choose = async |surveys| {
             let goal = Goal::choose(archive, surveys, wish).await?;
@@ -142,18 +154,19 @@ impl Plan {
             }
             Ok(goal)
         };
-        Plan::choose_by(archive, choose).await
+        Plan::choose_by(archive, tables, choose).await
     }
 
     pub async fn choose_by(
         archive: &Archive,
+        tables: &Selection,
         choose: impl AsyncFnOnce(Vec<Survey>) -> Result<Goal, Error>,
     ) -> Result<Plan, Error> {
         let surveys = survey::complete(archive).await?;
         let notes = history::last_notes(&surveys).await?;
         let goal = choose(surveys).await?;
         dispute::expect_none(archive, &archive.series(goal.series.clone()), goal.through).await?;
-        let plan = Plan::check(archive, goal).await?;
+        let plan = Plan::check(archive, goal, tables).await?;
         let (Goal { series, through, .. }, history) = (&plan.goal, &plan.history);
         // A base that an earlier release took has no notes to go by.
         let has_notes = plan.coverage.has_piece_of(RESTORE_STATE);
@@ -164,7 +177,7 @@ impl Plan {
         }
     }
 
-    pub async fn check(archive: &Archive, goal: Goal) -> Result<Plan, Error> {
+    pub async fn check(archive: &Archive, goal: Goal, tables: &Selection) -> Result<Plan, Error> {
         let (series, (newest_incarnation, catalog, trees, blueprints, coverage, history)) =
             (archive.series(goal.series.clone()), Default::default());
         let mut plan = Plan {
@@ -178,36 +191,22 @@ impl Plan {
             history,
             outcomes: Arc::default(),
             pieces: BTreeMap::new(),
+            row_files: BTreeSet::new(),
+            selected: None,
         };
-        let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
-
-        let (mut coverage, mut outlines) = (Coverage::default(), BTreeMap::<_, Vec<_>>::new());
         let Manifest { base, row_files, .. } = plan.goal.manifest;
-        let read = |number| {
-            plan.series.read_with(File::Rows { base, number }, move |it| (number, outline(it)))
+        let contents = match tables.is_all() {
+            true => Contents::default(),
+            false => plan.series.read::<(Manifest, Contents)>(File::Manifest { base }).await?.1,
         };
-        let files = stream::iter(0..row_files).map(read);
-        let mut files = files.buffer_unordered(jobs_for(cores(), None));
-        while let Some((number, pieces)) = files.try_next().await? {
-            for (piece, outline) in pieces {
-                coverage.add(&piece)?;
-                let Piece { tree, rows, start, next, .. } = piece;
-                if next.as_ref() != Some(&start) {
-                    plan.pieces.insert(RowKey { tree, key: start }, number);
-                }
-                outlines.entry(tree).or_default().extend(outline);
-                let put = |(key, row): (&[u8], &[u8])| {
-                    (RowKey { tree, key: key.into() }, Change::Put(row.into()))
-                };
-                catalog.by_key.extend(rows.iter().map(put));
-            }
-            progress.inc(1);
-        }
-        drop(files);
+        // Only the catalog at the goal tells which other files are needed.
+        plan.row_files = contents.files_of(row_files, is_catalog);
+        let (progress, mut catalog) = (plan.progress("Checking"), Changes::default());
+        let mut outlines = Outlines::new();
+        plan.read_rows(plan.row_files.clone(), &mut catalog, &mut outlines, &progress).await?;
         if plan.series.origin().is_none_or(|it| it.tag.is_none()) {
-            coverage.excuse_empty_trees(&catalog.by_key);
+            plan.coverage.excuse_empty_trees(&catalog.by_key);
         }
-        plan.coverage = coverage;
         let mut outcomes = Outcomes::default();
         // Any that is not older than all pieces is in the log too.
         catalog
@@ -242,10 +241,22 @@ impl Plan {
             progress.inc(1);
         }
         drop(segments);
+        if !tables.is_all() {
+            let trees = tables.trees_in(&catalog)?;
+            let rest =
+                &contents.files_of(row_files, |tree| trees.contains(&tree)) - &plan.row_files;
+            progress.inc_length(rest.len() as u64);
+            plan.row_files.extend(&rest);
+            plan.read_rows(rest, &mut catalog, &mut outlines, &progress).await?;
+            plan.selected = Some(trees);
+            // They could not be committed without the other tables' rows.
+            catalog.by_key.retain(|row, _| row.tree != TreeId::PREPARED);
+        }
         progress.abandon();
 
         plan.trees.follow(catalog.by_key.iter()).map_err(Error::of_catalog)?;
-        if let Some(tree) = plan.coverage.unfinished().find(|&tree| plan.trees.is_named(tree)) {
+        let is_needed = |&tree: &TreeId| plan.trees.is_named(tree) && plan.is_selected(tree);
+        if let Some(tree) = plan.coverage.unfinished().find(is_needed) {
             let name = name_in(&catalog, tree).unwrap_or("the catalog".into());
             return Err(Error::LacksTree { series: plan.series.name, name });
         }
@@ -265,6 +276,39 @@ impl Plan {
             outcomes: Arc::new(outcomes),
             ..plan
         })
+    }
+
+    async fn read_rows(
+        &mut self,
+        numbers: BTreeSet<u64>,
+        catalog: &mut Changes,
+        outlines: &mut Outlines,
+        progress: &ProgressBar,
+    ) -> Result<(), Error> {
+        let (series, base) = (&self.series, self.goal.manifest.base);
+        let read =
+            |number| series.read_with(File::Rows { base, number }, move |it| (number, outline(it)));
+        let mut files = stream::iter(numbers).map(read).buffer_unordered(jobs_for(cores(), None));
+        while let Some((number, pieces)) = files.try_next().await? {
+            for (piece, outline) in pieces {
+                self.coverage.add(&piece)?;
+                let Piece { tree, rows, start, next, .. } = piece;
+                if next.as_ref() != Some(&start) {
+                    self.pieces.insert(RowKey { tree, key: start }, number);
+                }
+                outlines.entry(tree).or_default().extend(outline);
+                let put = |(key, row): (&[u8], &[u8])| {
+                    (RowKey { tree, key: key.into() }, Change::Put(row.into()))
+                };
+                catalog.by_key.extend(rows.iter().map(put));
+            }
+            progress.inc(1);
+        }
+        Ok(())
+    }
+
+    fn is_selected(&self, tree: TreeId) -> bool {
+        is_catalog(tree) || self.selected.as_ref().is_none_or(|trees| trees.contains(&tree))
     }
 
     /// A piece ends where the next begins.
@@ -296,13 +340,13 @@ impl Plan {
             true => self.trees.is_kept(tree),
             false => self.trees.is_named(tree),
         };
-        is_needed && !CATALOG_TREES.contains(&tree)
+        is_needed && self.is_selected(tree) && !CATALOG_TREES.contains(&tree)
     }
 
     pub fn progress(&self, doing: &'static str) -> ProgressBar {
         let Goal { manifest, last_segment, .. } = &self.goal;
         let progress = progress_bar("{msg:9} {wide_bar} {pos}/{len} files, {eta} left", "files");
-        progress.set_length(manifest.row_files + last_segment + 1 - manifest.base);
+        progress.set_length(self.row_files.len() as u64 + last_segment + 1 - manifest.base);
         progress.with_message(doing)
     }
 

@@ -14,13 +14,16 @@ use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
 use crate::patience::Patience;
 use crate::plan::{Consent, Goal, Plan, Wish};
-use crate::target::{Lane, Stage, State, Target};
+use crate::selection::Selection;
+use crate::target::{Lane, Stage, State, Target, stored_as};
 use crate::{Error, cores, jobs_for, pages};
 
 /// A run that goes on from another must cut the log as that one did, so these are part of the format.
 const BYTES_PER_PART: usize = 512 << 10;
 const BYTES_PER_ROUND: usize = 32 << 20;
 const BYTES_OF_DEFINITIONS: usize = 64 << 20;
+/// Has the [`Selection`], beside the goal.
+const TABLES_KEY: &[u8] = b"tables";
 
 #[derive(Clone, clap::Args)]
 pub struct RestoreOptions {
@@ -33,6 +36,9 @@ pub struct RestoreOptions {
     /// latest]
     #[arg(long, env = "TIDEPOOL_RESTORE_AT")]
     at: Option<jiff::Timestamp>,
+    /// Restore the rows of this table only, and leave the others empty. Can be repeated
+    #[arg(long = "table", value_name = "[[DATABASE.]SCHEMA.]TABLE")]
+    tables: Vec<String>,
     /// Restore the latest state that can be had, even if the archive shows that the cluster went on after it
     #[arg(long, env = "TIDEPOOL_RESTORE_ACCEPT_LOSS")]
     accept_loss: bool,
@@ -55,15 +61,16 @@ pub async fn restore(
     on_restored: impl FnOnce(&str, jiff::Timestamp),
 ) -> Result<(), Error> {
     let wish = options.at.map_or(Wish::Latest, Wish::At);
+    let tables = &Selection::of(&options.tables)?;
     let archive = Archive::open(&options.from, &options.key, false)?;
     let consent = Consent { accepts_loss: options.accept_loss, folder: options.folder.clone() };
     let Some(cluster) = cluster else {
-        let Plan { goal, .. } = Plan::choose(&archive, wish, &consent).await?;
+        let Plan { goal, .. } = Plan::choose(&archive, wish, tables, &consent).await?;
         on_restored(&goal.series, goal.time);
         return Ok(());
     };
     let target = Target::open(cluster, Patience::default()).await?;
-    match fill(&target, &archive, wish, &consent, options.jobs).await? {
+    match fill(&target, &archive, wish, tables, &consent, options.jobs).await? {
         Stage::Restored { goal, is_reported: false }
             if goal.wish() == wish && consent.allows(&goal.series) =>
         {
@@ -84,14 +91,20 @@ pub(crate) async fn fill(
     target: &Target,
     archive: &Archive,
     wish: Wish,
+    tables: &Selection,
     consent: &Consent,
     jobs: Option<NonZeroUsize>,
 ) -> Result<Stage, Error> {
     loop {
         let plan = match target.stage().await? {
-            None => Plan::choose(archive, wish, consent).await?,
+            Some(Stage::Restoring(_) | Stage::Restored { is_reported: false, .. })
+                if stored_selection(target).await? != *tables =>
+            {
+                return Err(Error::OtherTables);
+            }
+            None => Plan::choose(archive, wish, tables, consent).await?,
             Some(Stage::Restoring(goal)) if goal.wish() == wish && consent.allows(&goal.series) => {
-                Plan::check(archive, goal).await.map_err(|error| match error {
+                Plan::check(archive, goal, tables).await.map_err(|error| match error {
                     Error::Missing(file) => {
                         Error::Vanished { place: archive.place.to_string(), file }
                     }
@@ -107,7 +120,7 @@ pub(crate) async fn fill(
             }
             Some(stage) => return Ok(stage),
         };
-        if begin(target, &plan).await? {
+        if begin(target, &plan, tables).await? {
             return write(target, plan, jobs).await.map_err(|error| match error {
                 Error::NotEmpty => error,
                 Error::Missing(file) => Error::Vanished { place: archive.place.to_string(), file },
@@ -117,17 +130,23 @@ pub(crate) async fn fill(
     }
 }
 
+async fn stored_selection(target: &Target) -> Result<Selection, Error> {
+    Ok(target.load(TABLES_KEY).await?.unwrap_or_default())
+}
+
 /// Says whether the plan's goal is now the cluster's. Another run may have stored its own first.
-async fn begin(target: &Target, plan: &Plan) -> Result<bool, Error> {
+async fn begin(target: &Target, plan: &Plan, tables: &Selection) -> Result<bool, Error> {
     // The cluster has taken writes for as long as the backup was being checked.
     if target.stage().await?.is_none() {
         target.operator.skip_incarnations(plan.newest_incarnation).await?;
         let mark = plan.goal.is_for_standby.then(|| (standby_mark(), Change::Put(Row::new())));
         let begun = State { turn: 1, stage: Stage::Restoring(plan.goal.clone()) };
-        target.advance(&begun, mark.into_iter().collect()).await?;
+        let selection = (!tables.is_all()).then(|| stored_as(TABLES_KEY, Some(tables)));
+        target.advance(&begun, mark.into_iter().chain(selection).collect()).await?;
     }
     let stage = target.state().await?.map(|state| state.stage);
-    Ok(matches!(stage, Some(Stage::Restoring(stored)) if stored == plan.goal))
+    Ok(matches!(stage, Some(Stage::Restoring(stored)) if stored == plan.goal)
+        && stored_selection(target).await? == *tables)
 }
 
 /// Whatever another run has written is passed over.

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::archive::{File, Series};
 use crate::pace::Pace;
 use crate::patience::Patience;
+use crate::selection::Contents;
 use crate::target::Target;
 use crate::uplink::Window;
 use crate::{Error, history};
@@ -28,6 +29,7 @@ const IDLE_POLL: Duration = Duration::from_millis(5);
 
 pub(crate) struct CopiedRows {
     pub files: u64,
+    pub contents: Contents,
     pub newest_snapshot: Timestamp,
 }
 
@@ -45,6 +47,7 @@ struct Copying<'a> {
     jobs: usize,
     busy_jobs: Cell<usize>,
     files: Cell<u64>,
+    contents: RefCell<Contents>,
     progress: ProgressBar,
 }
 
@@ -75,6 +78,7 @@ pub(crate) async fn copy(
         jobs,
         busy_jobs: Cell::new(0),
         files: Cell::new(0),
+        contents: RefCell::default(),
         progress: progress_bar("{spinner} {bytes} of rows, {bytes_per_sec}: {wide_msg}", "bytes"),
     };
     try_join_all((0..jobs).map(|_| copying.work())).await?;
@@ -82,7 +86,11 @@ pub(crate) async fn copy(
     expect_unnamed(source, &copying.dropped.take()).await?;
     // A tree that was dropped meanwhile may have been read in part. By now no catalog names it.
     let newest_snapshot = patience.persist(async || Ok(operator.snapshot().await?)).await?;
-    Ok(CopiedRows { files: copying.files.get(), newest_snapshot })
+    Ok(CopiedRows {
+        files: copying.files.get(),
+        contents: copying.contents.take(),
+        newest_snapshot,
+    })
 }
 
 /// Fails if the cluster still needs one of some trees that it has freed.
@@ -166,6 +174,7 @@ impl Copying<'_> {
 
     async fn write(&self, pieces: Vec<Piece>) -> Result<(), Error> {
         let number = self.files.replace(self.files.get() + 1);
+        pieces.iter().for_each(|piece| self.contents.borrow_mut().add(piece.tree, number));
         let file = self.series.seal(File::Rows { base: self.base, number }, pieces).await;
         self.window.pass(self.series.write(&file)).await
     }

@@ -15,13 +15,14 @@ use tidepool_server::{ClusterOptions, Milestone, Turn};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
-use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Series, aside};
+use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Segment, Series, aside};
 use crate::crossing::Crossing;
 use crate::history::LastNote;
 use crate::pairing::{Pairing, Report};
 use crate::patience::Patience;
 use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::roles::{News, Site};
+use crate::selection::Selection;
 use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target};
 use crate::turns::{Cursor, Schedule, TURNS_AT_ONCE, garbage};
@@ -47,9 +48,16 @@ pub struct StandbyOptions {
     /// How long readers may hold up the first site's DDL, and all that follows it, before they are ended
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_STANDBY_MAX_DELAY", default_value = "30s")]
     max_delay: jiff::SignedDuration,
+    /// Apply a commit only once it is this old, such as 1h, so that the rows from before a mistake can still be read
+    #[arg(long, value_name = "TIME", env = "TIDEPOOL_STANDBY_DELAY", default_value = "0s", value_parser = delay)]
+    delay: Duration,
     /// Pair this site with the first, whose backup is given it too, so that they can swap roles
     #[arg(long, env = "TIDEPOOL_STANDBY_PAIRED")]
     paired: bool,
+}
+
+fn delay(text: &str) -> Result<Duration, jiff::Error> {
+    text.parse::<jiff::Span>()?.to_duration(jiff::SpanRelativeTo::days_are_24_hours())?.try_into()
 }
 
 impl StandbyOptions {
@@ -57,6 +65,7 @@ impl StandbyOptions {
     pub(crate) fn usual(place: &str, key: KeyOptions) -> StandbyOptions {
         StandbyOptions {
             key,
+            delay: Duration::ZERO,
             ..<StandbyOptions as clap::Parser>::parse_from(["standby", &format!("--from={place}")])
         }
     }
@@ -95,7 +104,11 @@ pub async fn standby(
     let target = &Target::open(cluster, Patience::until(stop)).await?;
     let mut archive = Archive::open(&options.from, &options.key, false)?;
     archive.chosen.clone_from(&options.folder);
-    if Pairing::of(target).await?.is_none() {
+    let is_paired = Pairing::of(target).await?.is_some();
+    if (is_paired || options.paired) && !options.delay.is_zero() {
+        return Err(Error::PairedDelay);
+    }
+    if !is_paired {
         if options.paired && Report::of_others(target, &archive).await?.is_empty() {
             return Err(Error::NotPaired);
         }
@@ -117,7 +130,7 @@ async fn fill(site: &Site<'_>, options: &StandbyOptions) -> Result<(), Error> {
     let Site { target, archive, stop, .. } = *site;
     let consent = Consent { accepts_loss: false, folder: options.folder.clone() };
     while let Err(error) =
-        restore::fill(target, archive, Wish::Standby, &consent, options.jobs).await
+        restore::fill(target, archive, Wish::Standby, Selection::ALL, &consent, options.jobs).await
     {
         // Until the copy has begun, the options are more likely wrong than anything briefly down.
         if !error.may_pass() || stop.get() || target.state().await?.is_none() {
@@ -134,7 +147,7 @@ pub(crate) async fn follow(site: &Site<'_>, options: &StandbyOptions) -> Result<
     let Site { target, archive, stop, announce } = *site;
     let mut follower = match Follower::load(target, archive).await {
         Err(Error::NoStandby) => return Err(Error::NotEmpty),
-        follower => follower?,
+        follower => Follower { delay: options.delay, ..follower? },
     };
     match follower.last_segment().await {
         Err(Error::WrongPlace { .. }) if follower.has_successor().await? => {}
@@ -282,6 +295,10 @@ pub(crate) struct Follower<'a> {
     next: Option<Schedule>,
     /// The rows of the transactions that were unfinished at a goal which proved too far. It is worth trying again once one has gone.
     obstacles: Vec<RowKey>,
+    /// How old a commit must be before it is applied.
+    delay: Duration,
+    /// The end of the last segment that was too young, so that it is not read again and again.
+    held_back: Cell<jiff::Timestamp>,
 }
 
 impl<'a> Follower<'a> {
@@ -303,21 +320,34 @@ impl<'a> Follower<'a> {
             at: Cursor { turn, position, trees },
             next: None,
             obstacles: Vec::new(),
+            delay: Duration::ZERO,
+            held_back: Cell::default(),
         })
     }
 
     pub async fn reload(&mut self) -> Result<(), Error> {
         let loaded = Follower::load(self.target, self.archive).await?;
-        *self = Follower { obstacles: std::mem::take(&mut self.obstacles), ..loaded };
+        *self = Follower {
+            obstacles: std::mem::take(&mut self.obstacles),
+            delay: self.delay,
+            ..loaded
+        };
         Ok(())
+    }
+
+    /// Whether commits that began before that time may be applied. Without a delay, no clock is asked.
+    fn is_due(&self, until: jiff::Timestamp) -> bool {
+        let age = Duration::try_from(until.duration_until(jiff::Timestamp::now()));
+        age.unwrap_or_default() >= self.delay
     }
 
     /// Applies the next segments, and says whether there were any.
     pub async fn step(&mut self) -> Result<bool, Error> {
         let mut schedule = match self.next.take() {
             Some(schedule) => schedule,
+            None if !self.is_due(self.held_back.get()) => return Ok(false),
             None => match self.schedule(Schedule::new(self.at.clone()), |_| true).await {
-                Err(Error::Missing(_)) => return Ok(false),
+                Err(Error::Missing(_) | Error::NotDue) => return Ok(false),
                 Err(Error::Damaged { .. }) if self.rewind().await? => return Ok(true),
                 schedule => schedule?,
             },
@@ -368,13 +398,13 @@ impl<'a> Follower<'a> {
     ) -> Result<Schedule, Error> {
         let mut segment = match schedule.spare.take() {
             Some(segment) => segment,
-            None => self.series.segment(schedule.end.position.next_segment).await?,
+            None => self.due_segment(schedule.end.position.next_segment).await?,
         };
         loop {
             let (series, next) = (self.series.clone(), schedule.end.position.next_segment + 1);
             match tokio::join!(
                 aside(move || schedule.with(segment, &series)),
-                self.series.segment(next)
+                self.due_segment(next)
             ) {
                 (Ok(longer), Ok(next)) if next.after == longer.end.position.through => {
                     if is_enough(&longer) {
@@ -385,6 +415,15 @@ impl<'a> Follower<'a> {
                 (longer, _) => return longer,
             }
         }
+    }
+
+    async fn due_segment(&self, number: u64) -> Result<Segment, Error> {
+        let segment = self.series.segment(number).await?;
+        if !self.is_due(segment.until) {
+            self.held_back.set(segment.until);
+            return Err(Error::NotDue);
+        }
+        Ok(segment)
     }
 
     /// Returns false if some turn was not ours, or may not have been.
@@ -494,8 +533,9 @@ impl<'a> Follower<'a> {
     /// If that was too far, its last state.
     async fn goal_beyond(&self) -> Result<Option<Goal>, Error> {
         let Position { through, next_segment, .. } = self.at.position;
-        let surveys = survey::all(self.archive)
-            .await?
+        let mut surveys = survey::all(self.archive).await?;
+        surveys.iter_mut().for_each(|it| it.manifests.retain(|base| self.is_due(base.began)));
+        let surveys = surveys
             .into_iter()
             .filter(|it| it.may_continue(&self.series) && !it.manifests.is_empty());
         let Some(Survey { series, manifests, end: Some((last, end)), .. }) =
@@ -509,17 +549,18 @@ impl<'a> Follower<'a> {
             return Ok(None);
         }
         let first = series.segment_without_writes(newest.first_restorable).await?;
-        Ok(Some(match first.through >= through && self.obstacles.is_empty() {
-            true => Goal::new(&series, newest, newest.first_restorable, first.end()),
-            false => Goal::new(&series, newest, last, end.end()),
-        }))
+        let (last, end) = match first.through >= through && self.obstacles.is_empty() {
+            true => (newest.first_restorable, first),
+            false => (last, end),
+        };
+        Ok(self.is_due(end.until).then(|| Goal::new(&series, newest, last, end.end())))
     }
 
     async fn cross(&mut self, goal: Goal, patience_with_readers: Duration) -> Result<(), Error> {
         let stands_at = self.at.position.time;
         tracing::warn!(%stands_at, to = goal.series, "the log has a gap, so all rows are compared");
         let goal = Goal { is_for_standby: true, ..goal };
-        let plan = Plan::choose_by(self.archive, async |_| Ok(goal)).await?;
+        let plan = Plan::choose_by(self.archive, Selection::ALL, async |_| Ok(goal)).await?;
         // The plan was held against the series in the place. Without its own, the standby must tell a clone's backup.
         if let Err(error) = self.last_segment().await
             && !plan.history.has(&LastNote::of_standby(self.target, &self.at.position).await?)

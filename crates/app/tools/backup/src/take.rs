@@ -537,7 +537,8 @@ impl Run<'_> {
         };
         let audit = Audit::new(&self.series, manifest);
         audit.patiently(async || audit.check_list(manifest.first_restorable).await).await?;
-        self.series.write(&self.series.seal(File::Manifest { base }, manifest).await).await?;
+        let file = self.series.seal(File::Manifest { base }, (manifest, rows.contents)).await;
+        self.series.write(&file).await?;
         audit.patiently(async || audit.check_manifest().await).await?;
         self.manifests.borrow_mut().push(manifest);
         self.newest.send_replace(Some(manifest));

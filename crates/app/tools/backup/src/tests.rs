@@ -13,6 +13,7 @@ use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, Origin, Segmen
 use crate::census::{Census, SeriesTag};
 use crate::moments::Clock;
 use crate::plan::{Goal, Plan, Wish};
+use crate::selection::Selection;
 
 const HOUR: i64 = 3_600_000;
 /// The series that starts here holds the logs throughout. Any other has ended when the next starts.
@@ -252,10 +253,12 @@ async fn a_base_that_lacks_any_part_of_a_named_tree_is_refused() {
         let series = place.0.new_series(Origin { cluster: ClusterId(1), start: Timestamp(0), tag });
         write(&series, 0..1, off_by(0)).await;
         series.write(&series.seal(File::Rows { base: 0, number: 0 }, pieces).await).await.unwrap();
-        let mut goal =
-            Plan::choose(&place.0, Wish::Latest, &Default::default()).await.unwrap().goal;
+        let mut goal = Plan::choose(&place.0, Wish::Latest, Selection::ALL, &Default::default())
+            .await
+            .unwrap()
+            .goal;
         goal.manifest.row_files = 1;
-        match Plan::check(&place.0, goal).await {
+        match Plan::check(&place.0, goal, Selection::ALL).await {
             Ok(_) => assert!(is_whole),
             Err(error) => assert!(!is_whole && error.to_string().contains("\"load\""), "{error}"),
         }
