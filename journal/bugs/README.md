@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 942: 913 fixed, 9 refused, 7 left, 13 no bug.
+Of 943: 914 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -117,6 +117,7 @@ Of 942: 913 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [During its first copy, a standby showed some tables and not others](standby-shows-half-of-its-definitions.md) | fixed |
 | stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
 | stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
+| stop | [A backup of a few small tables took a minute on a busy cluster](backup-rests-for-round-trips.md) | fixed |
 | stop | [A backup that ran through `add-stores` exited when a node next died](backup-stalls-after-add-stores.md) | fixed |
 | stop | [A change of key ended a standby that was behind](change-of-key-ends-a-standby-that-is-behind.md) | fixed |
 | stop | [A damaged file of an obsolete series blocked the restore of the newest](damage-to-an-old-series-blocks-a-restore.md) | fixed |

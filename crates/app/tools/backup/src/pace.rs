@@ -17,6 +17,9 @@ const MAX_GROWTH: f64 = 8.0;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// A piece that took longer was waiting for a recovery, which is no work to rest from.
 const LONGEST_WORK: Duration = Duration::from_secs(1);
+/// Nor is a small piece's wait for the network or a core. Its work is at most this, and that for each byte.
+const WORK_PER_PIECE: Duration = Duration::from_millis(2);
+const WORK_PER_BYTE: Duration = Duration::from_micros(1);
 
 pub(crate) struct Pace {
     jobs: f64,
@@ -47,7 +50,8 @@ impl Pace {
     pub async fn rest(&self, began: Instant, bytes: usize) {
         let cost = self.bytes_per_second.map_or(0.0, |rate| bytes as f64 / rate);
         self.paid_until.set(self.paid_until.get().max(began) + Duration::from_secs_f64(cost));
-        let (took, paid_until) = (began.elapsed().min(LONGEST_WORK), self.paid_until.get());
+        let most_work = LONGEST_WORK.min(WORK_PER_PIECE + WORK_PER_BYTE.mul_f64(bytes as f64));
+        let (took, paid_until) = (began.elapsed().min(most_work), self.paid_until.get());
         // The pace may rise meanwhile.
         let due = || paid_until.max(began + took.mul_f64(self.jobs / self.streams.get()));
         while Instant::now() < due() {
@@ -83,4 +87,20 @@ fn highest_use((before, after): (&ClusterStatus, &ClusterStatus)) -> Option<f64>
     };
     let highest = before.nodes.iter().zip(&after.nodes).try_fold(0.0, highest);
     highest.filter(|_| before.view.epoch == after.view.epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_rests_for_a_pieces_work_and_not_for_its_round_trip() {
+        let pace = Pace::new(4, 4, 10, None);
+        for (bytes, millis) in [(100, 200), (1 << 20, 2000)] {
+            let began = Instant::now();
+            sleep(Duration::from_millis(200)).await;
+            pace.rest(began, bytes).await;
+            assert!(began.elapsed().as_millis().abs_diff(millis) <= 1, "{bytes} bytes");
+        }
+    }
 }
