@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 943: 914 fixed, 9 refused, 7 left, 13 no bug.
+Of 944: 915 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -169,6 +169,7 @@ Of 943: 914 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A step-down stored its last segment beneath a mount point](step-down-beneath-a-mount-point.md) | fixed |
 | promise | [Stores that were moved in an upgrade's stop lost their place](stores-moved-in-an-upgrade-lost-their-place.md) | left |
 | promise | [Two backups overwrote each other in a bucket that ignores conditions](two-backups-shared-a-folder.md) | fixed |
+| promise | [A backup read all rows again into a bare mount point](unmounted-place-was-filled-anew.md) | fixed |
 
 ## bulk
 

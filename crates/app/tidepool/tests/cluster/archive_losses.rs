@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
-use crate::archives::{followed, stop};
+use crate::archives::{followed, now, stop};
 use crate::backups::{files, restore, wait_for_the_archive};
 use crate::copies::side_by_side;
 use crate::standby::Bucket;
@@ -102,6 +102,36 @@ fn a_volume_that_is_away_for_a_moment_leaves_no_hole() {
     eventually("it can be restored", || check.output().unwrap().status.success());
     stop(backup);
     assert_eq!(rows(&mut restore(&archive, &[]).connect(0), COUNT), ["2"]);
+}
+
+#[test]
+fn a_volume_that_is_unmounted_for_long_leaves_no_gap() {
+    let (cluster, disk) = (bank(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (mount_point, archive) = (cluster.scratch().join("volume"), disk.path().join("ledger"));
+    fs::create_dir(&mount_point).unwrap();
+    // Each line of input unmounts it, or mounts it again.
+    let script = r#"mount --bind "$0" "$1" && exec 3<&0 || exit
+        { read _ && umount --lazy "$1" && read _ && mount --bind "$0" "$1"; } <&3 >/dev/null 2>&1 &
+        exec "$2" backup --follow --to "$1/ledger" --dir "$3""#;
+    let mut command = cluster.command("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(disk.path());
+    let mut backup = Background::start(command.arg(&mount_point).arg(TIDEPOOL).arg(cluster.dir()));
+    backup.output_line();
+    wait_for_the_archive(&archive);
+
+    backup.send("\n");
+    let line = std::iter::repeat_with(|| backup.error_line()).find(|it| it.contains("ERROR"));
+    assert!(line.as_ref().unwrap().contains("is no longer mounted"), "{line:?}");
+    pay(&cluster);
+    std::thread::sleep(Duration::from_secs(2));
+    let moment = now();
+    std::thread::sleep(Duration::from_secs(2));
+    pay(&cluster);
+    backup.send("\n");
+    wait_for_the_archive(&archive);
+    stop(backup);
+    assert_eq!(files(&files(&archive)[0].join("manifests")).len(), 1, "no rows are read again");
+    assert_eq!(rows(&mut restore(&archive, &["--at", &moment]).connect(0), COUNT), ["2"]);
 }
 
 #[test]

@@ -1,17 +1,13 @@
 //! Undoing one mistake: a restore of some tables, and a standby that stays behind.
 
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tidepool_testbed::{Background, Client, Cluster, fail, rows, succeed};
 
+use crate::archives::{now, stop};
 use crate::backups::{files, follow, restore, wait_for_the_archive};
 use crate::standby::eventually_has;
 use crate::{Load, start, start_with_bank};
-
-fn now() -> String {
-    succeed(Command::new("date").args(["--utc", "+%FT%T.%NZ"])).trim().to_owned()
-}
 
 #[test]
 fn a_table_comes_back_as_it_was_before_a_mistake_and_the_others_are_empty() {
@@ -140,7 +136,7 @@ fn a_delayed_standby_does_not_cross_a_gap_early() {
     rows(admin, "CREATE TABLE diary AS SELECT 1 AS n");
     let mut backup = follow(&first, archive.path());
     backup.output_line();
-    crate::archives::stop(backup);
+    stop(backup);
     succeed(first.tidepool(&["backup", "--retire", "--to"]).arg(archive.path()));
     // It looks for another folder every ten seconds.
     let (_standby, delay) = (stand_by(&second, archive.path(), "18s"), Duration::from_secs(18));

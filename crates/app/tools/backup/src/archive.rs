@@ -22,6 +22,7 @@ use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::Note;
 use crate::moments::Clock;
 use crate::pairing::Reign;
+use crate::volume::{Presence, Volume};
 use crate::{Error, envelope};
 
 /// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
@@ -136,7 +137,8 @@ pub(crate) struct Archive {
     /// The same without a limit on the wait for an answer, which comes only when all of a file has been sent.
     for_puts: Arc<dyn ObjectStore>,
     key: Option<tidepool_net::Key>,
-    directory: Option<PathBuf>,
+    /// If the place is a directory.
+    volume: Option<Arc<Volume>>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
     /// The series that the operator has named, for when two clusters claim the place.
@@ -169,7 +171,7 @@ impl Archive {
                 for_puts: store.clone(),
                 store,
                 key,
-                directory: Some(place.into()),
+                volume: Some(Arc::new(Volume::of(&std::path::absolute(place)?))),
                 outlasts_outages: false,
                 chosen: None,
                 took_a_file: Arc::default(),
@@ -198,7 +200,7 @@ impl Archive {
             )),
             for_puts: Arc::new(PrefixStore::new(bucket.build()?, prefix)),
             key,
-            directory: None,
+            volume: None,
             outlasts_outages: false,
             chosen: None,
             took_a_file: Arc::default(),
@@ -245,9 +247,9 @@ impl Archive {
         &self,
         writing: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let check = async || match self.directory.as_ref().zip(self.anchor.get()) {
-            Some((directory, anchor))
-                if !tokio::fs::try_exists(directory.join(anchor)).await.unwrap_or(false) =>
+        let check = async || match self.volume.as_ref().zip(self.anchor.get()) {
+            Some((volume, anchor))
+                if !tokio::fs::try_exists(volume.directory.join(anchor)).await.unwrap_or(false) =>
             {
                 Err(Error::Unmounted(self.place.to_string()))
             }
@@ -505,15 +507,33 @@ impl Series {
         aside(move || envelope::verify(&name, &bytes).map(|_| bytes.len())).await
     }
 
+    /// Of a file that was stored. In a bucket it is not looked for.
+    pub async fn presence_of(&self, file: File) -> Presence {
+        match &self.archive.volume {
+            Some(volume) => volume.look_for(&self.path(file)).await,
+            None => Presence::Present,
+        }
+    }
+
     /// If the place is a directory that lacks this file, gives its volume some time to come back.
-    pub async fn await_directory(&self, file: File) {
-        let Some(directory) = &self.archive.directory else { return };
-        let awaiting = async {
-            while let Ok(false) = tokio::fs::try_exists(directory.join(self.path(file))).await {
-                tokio::time::sleep(MOUNT_POLL).await;
+    /// One that is seen to be unmounted is an outage like any other.
+    pub async fn await_directory(&self, file: File) -> Result<(), Error> {
+        let mut deadline = Instant::now() + MOUNT_PATIENCE;
+        loop {
+            match self.presence_of(file).await {
+                Presence::Present => return Ok(()),
+                _ if Instant::now() < deadline => tokio::time::sleep(MOUNT_POLL).await,
+                Presence::Missing => return Ok(()),
+                Presence::Unmounted => {
+                    let error = Error::VolumeAway(self.archive.place.to_string());
+                    if !self.outlasts_outages() {
+                        return Err(error);
+                    }
+                    tracing::error!(%error, "waiting for it");
+                    deadline = Instant::now() + MOUNT_PATIENCE;
+                }
             }
-        };
-        tokio::time::timeout(MOUNT_PATIENCE, awaiting).await.ok();
+        }
     }
 
     /// Those of a base's rows, and of its segments up to `last`, that the folders don't list.

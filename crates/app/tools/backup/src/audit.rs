@@ -60,7 +60,7 @@ impl<'a> Audit<'a> {
                 Err(error) if error.is_loss() && is_repeat => return Err(error),
                 Err(error) if error.is_loss() => {
                     is_repeat = true;
-                    self.series.await_directory(File::Log(self.manifest.base)).await;
+                    self.series.await_directory(File::Log(self.manifest.base)).await?;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot check the archive; trying again");

@@ -189,6 +189,10 @@ pub enum Error {
     NoFirstSite,
     #[error("{0} lacks this site's file. Is it mounted?")]
     Unmounted(String),
+    #[error(
+        "the volume of {0} is no longer mounted. Mount it, or restart the backup to begin anew on what is there"
+    )]
+    VolumeAway(String),
     #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]
     CarelessPlace(String),
     #[error("this site stays as it is, because {0}")]

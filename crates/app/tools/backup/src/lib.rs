@@ -39,6 +39,7 @@ mod target;
 mod tests;
 mod turns;
 mod uplink;
+mod volume;
 
 use std::num::NonZeroUsize;
 

@@ -24,6 +24,7 @@ use crate::shipping::Shipper;
 use crate::starting::{self, Start};
 use crate::stepping_down::HANDOVER_KEY;
 use crate::target::{Position, Stage, Target};
+use crate::volume::Presence;
 use crate::{Error, StandbyOptions, jobs_for, moments, rows};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -348,11 +349,17 @@ impl Run<'_> {
         let (through, time) = (segment.through, Some(segment.time));
         let file = self.series.seal_segment(number, segment).await;
         let mut storing = std::pin::pin!(async {
-            if let Some(last) = number.checked_sub(1) {
-                // Written beneath a mount point, it would leave a hole.
-                self.series.await_directory(File::Log(last)).await;
+            let Some(last) = number.checked_sub(1).map(File::Log) else {
+                return self.series.write(&file).await;
+            };
+            // Written beneath a mount point, it would leave a hole.
+            loop {
+                self.series.await_directory(last).await?;
+                self.series.write(&file).await?;
+                if self.series.presence_of(last).await != Presence::Unmounted {
+                    return Ok(());
+                }
             }
-            self.series.write(&file).await
         });
         match timeout(ARCHIVE_PATIENCE, &mut storing).await {
             Ok(outcome) => outcome?,
