@@ -9,5 +9,3 @@ In PL/pgSQL, `a := a || more` gave subscripts above 2147483647, where the same e
 **Fix.** Near the limit, the assignment takes the ordinary way. That lacked the check for a single element, and now has it.
 
 **Test.** The last two statements of the differential script `procedures.sql`.
-
-**Not covered.** The operator allows one subscript more than PostgreSQL does.

@@ -66,7 +66,7 @@ impl Array {
         Array::check_dimensions(dimensions.len())?;
         let size = dimensions.iter().map(|it| it.length).reduce(usize::saturating_mul).unwrap_or(0);
         Array::check_length(size)?;
-        if let Some(far) = dimensions.iter().find(|it| it.upper() > i32::MAX.into()) {
+        if let Some(far) = dimensions.iter().find(|it| it.upper() >= i32::MAX.into()) {
             bail!(PROGRAM_LIMIT_EXCEEDED, "array lower bound is too large: {}", far.lower);
         }
         Ok(size)

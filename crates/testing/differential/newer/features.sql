@@ -99,3 +99,17 @@ UPDATE half_seen SET mark = 3 RETURNING tableoid > 0;
 UPDATE half_seen SET mark = 4 WHERE tableoid > 0;
 UPDATE half_seen SET mark = 5 RETURNING true;
 RESET ROLE;
+
+-- Earlier versions give other errors at the last subscript.
+SELECT '[2147483646:2147483646]={1}'::int[], array_fill(1, ARRAY[1], ARRAY[2147483646]);
+SELECT '[2147483647:2147483647]={1}'::int[];
+SELECT '[1:1][2147483647:2147483647]={{1}}'::int[];
+SELECT '[2147483646:2147483646]={1}'::int[] || 2;
+SELECT '[2147483646:2147483646]={1}'::int[] || ARRAY[2];
+SELECT 2 || '[-2147483648:-2147483648]={1}'::int[];
+SELECT array_fill(1, ARRAY[1], ARRAY[2147483647]);
+CREATE TABLE far AS SELECT '[2147483646:2147483646]={1}'::int[] AS high, NULL::int[] AS none;
+UPDATE far SET high[2147483647] = 1;
+UPDATE far SET none[2147483646:2147483647] = '{1,2}';
+DO $$ DECLARE a int[] := '[2147483645:2147483645]={1}'; BEGIN a := a || 1; a := a || 1; END $$;
+DO $$ DECLARE a int[]; BEGIN a[2147483647] := 1; END $$;

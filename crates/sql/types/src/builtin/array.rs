@@ -16,7 +16,13 @@ pub(super) const TABLE: &[Builtin] = &[
     scalar(
         "array_prepend ||",
         "anycompatible, anycompatiblearray -> anycompatiblearray",
-        |args, _| rebuilt(&args[1], [&args[..1], elements(&args[1])].concat()),
+        |args, _| {
+            // PostgreSQL first puts the element below the lower bound.
+            if matches!(&args[1], Value::Array(array) if array.lower == i32::MIN) {
+                bail!(NUMERIC_VALUE_OUT_OF_RANGE, "integer out of range");
+            }
+            rebuilt(&args[1], [&args[..1], elements(&args[1])].concat())
+        },
     )
     .taking_nulls(),
     scalar(
