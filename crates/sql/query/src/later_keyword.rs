@@ -1,7 +1,7 @@
 //! The grammar reserves `system_user`, but PostgreSQL 15 does not, and so its `pg_dump` leaves that name unquoted.
 
+use pg_query::ParserOptions;
 use pg_query::protobuf::{ParseResult, Token};
-use pg_query::{Error, ParserOptions};
 use prost::Message;
 
 use crate::parse::scan_tokens;
@@ -14,13 +14,13 @@ pub(crate) fn stops_at_the_word(message: &str) -> bool {
     message.eq_ignore_ascii_case("syntax error at or near \"system_user\"")
 }
 
-/// Takes the word for a name in a text that does not parse otherwise.
+/// Takes the word for a name, also where the grammar would take it for the function of later versions.
 pub(crate) fn parse(text: &str, mode: ParserOptions) -> pg_query::Result<ParseResult> {
-    match pg_query::parse(text, mode) {
-        Err(Error::Parse(message)) if stops_at_the_word(&message) => {
-            parse_as_a_name(text, mode).ok_or(Error::Parse(message))
-        }
-        outcome => outcome.map(|it| it.protobuf),
+    let has_word =
+        text.as_bytes().windows(WORD.len()).any(|it| it.eq_ignore_ascii_case(WORD.as_bytes()));
+    match has_word.then(|| parse_as_a_name(text, mode)).flatten() {
+        Some(parsed) => Ok(parsed),
+        None => pg_query::parse(text, mode).map(|it| it.protobuf),
     }
 }
 

@@ -308,4 +308,6 @@ fn the_name_system_user_comes_back_from_a_dump() {
         assert_eq!(sqlstate(author, "INSERT INTO logins VALUES ('root')"), "23514");
     });
     assert!(faults.is_empty(), "{}", faults.join("\n"));
+    let dump = succeed(cluster.command("pg_dump").args(["--inserts", "bank"]));
+    assert!(dump.contains("VALUES ('ann', 'system_user')"), "{dump}");
 }

@@ -132,6 +132,22 @@ fn the_definitions_of_18_are_refused_and_not_altered() {
 }
 
 #[test]
+fn a_child_of_18_keeps_its_own_not_null() {
+    let Some(it) = from_18(
+        "CREATE TABLE payments (id int, memo text); CREATE TABLE archived (NOT NULL memo) INHERITS (payments);
+         CREATE TABLE recent (PRIMARY KEY (id)) INHERITS (payments); INSERT INTO recent VALUES (1)",
+    ) else {
+        return;
+    };
+    it.warnings(&[]);
+    it.assert_same(
+        "TABLE payments;
+         SELECT attrelid::regclass::text, attname, attnotnull FROM pg_attribute WHERE attname IN ('id', 'memo')
+         AND attrelid IN ('payments'::regclass, 'archived'::regclass, 'recent'::regclass) ORDER BY 1, 2",
+    );
+}
+
+#[test]
 fn no_role_of_18_gains_a_right() {
     let Some(it) = from_18(
         "CREATE USER helpdesk CREATEROLE PASSWORD 'secret'; CREATE USER treasury PASSWORD 'secret';

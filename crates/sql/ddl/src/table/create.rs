@@ -53,7 +53,7 @@ impl Ddl<'_> {
         }
         // A column's expressions and constraints may name columns that come after it.
         let mut constraints = Vec::new();
-        let mut models = Vec::new();
+        let (mut models, mut required_columns) = (Vec::new(), Vec::new());
         for element in statement.table_elts.iter().filter_map(|element| element.node.as_ref()) {
             match element {
                 NodeEnum::ColumnDef(column) => {
@@ -65,6 +65,13 @@ impl Ddl<'_> {
                     refuse(parent.is_some() && is_identity, "an identity column of a partition")?;
                     constraints.extend(constraints_of(column)?);
                 }
+                // The `pg_dump` of PostgreSQL 18 writes this for a column that only the child makes NOT NULL.
+                NodeEnum::Constraint(constraint)
+                    if inherited.is_some() && constraint.contype() == ConstrType::ConstrNotnull =>
+                {
+                    refuse(constraint.is_no_inherit, "NO INHERIT")?;
+                    required_columns.extend(strings(&constraint.keys));
+                }
                 NodeEnum::Constraint(constraint) => {
                     constraints.push(ast::Constraint::clone(constraint))
                 }
@@ -74,6 +81,9 @@ impl Ddl<'_> {
         }
         for column in each!(statement.table_elts, ColumnDef) {
             self.define_column(id, column).await?;
+        }
+        for name in required_columns {
+            self.set_not_null(id, super::position_of(&*self.table(id)?, name)?).await?;
         }
         if let Some(written) = &statement.partspec {
             self.partition_by(id, written).await?;
