@@ -462,10 +462,12 @@ impl<'a> Estimator<'a> {
         let read: crate::expr::Slots = conditions.iter().flat_map(Expr::slots).collect();
         let columns: Vec<_> = read.iter().map(|slot| (slot.0 - of.first.0) as u16).collect();
         let (mut slots, context) = (vec![Value::Null; self.slot_count], Context::default());
+        let lists = RefCell::default();
         let share = statistics.share_where(&of.table, &columns, |values| {
             read.iter().zip(values).for_each(|(slot, value)| slots[slot.0] = value.clone());
             let inputs =
-                Inputs::new(&slots, self.evidence.values.map_or(&[], |it| it.parameters), &context);
+                Inputs::new(&slots, self.evidence.values.map_or(&[], |it| it.parameters), &context)
+                    .with_lists(&lists);
             conditions.iter().all(|it| inputs.value(it).is_ok_and(|it| it.is_true()))
         });
         let guess = || conditions.iter().map(|it| self.guess(it)).product::<f64>();

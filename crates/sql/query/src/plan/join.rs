@@ -16,7 +16,7 @@ use super::ahead::can_read_ahead;
 use super::equalities::{equalities, spread_constants};
 use super::guards::guarded;
 use super::join_filters::{LEAST_ROWS_TO_FILTER, rows_scanned};
-use super::join_graph::{JoinGraph, Source, is_required, is_select_list, may_flatten};
+use super::join_graph::{JoinGraph, Source, is_select_list, may_flatten};
 use super::rewrite::Planner;
 use crate::expr::{Expr, Operation, Slots};
 use crate::node::{Estimate, Join, JoinKind, JoinMethod, Kind, Node, Subquery, SubqueryForm};
@@ -94,12 +94,12 @@ impl Planner<'_> {
         demand: &Demand,
     ) -> Node {
         let (mut right, mut left) = (inputs.remove(1), inputs.remove(0));
-        if join.kind == JoinKind::Full && is_required(&left, &conditions) {
+        if join.kind == JoinKind::Full && self.is_required(&left, &conditions) {
             join.kind = JoinKind::Left;
-        } else if join.kind == JoinKind::Full && is_required(&right, &conditions) {
+        } else if join.kind == JoinKind::Full && self.is_required(&right, &conditions) {
             (join.kind, left, right) = (JoinKind::Left, right, left);
         }
-        if join.kind == JoinKind::Left && is_required(&right, &conditions) {
+        if join.kind == JoinKind::Left && self.is_required(&right, &conditions) {
             join.kind = JoinKind::Inner;
         }
         let mut node = Kind::Join(join.clone()).over([left, right]);

@@ -3,7 +3,7 @@
 //! **Invariant:** a left, semi or anti join deals with each left row by itself, and by just the slots that its own conditions and
 //! its right side read. So it may come anywhere after the sources of those, and any other condition anywhere after all that it reads.
 
-use super::implication::rejects_nulls;
+use super::implication::{becomes_null, rejects_nulls};
 use super::rewrite::Planner;
 use crate::expr::Expr;
 use crate::node::{JoinKind, Kind, Node};
@@ -32,7 +32,7 @@ impl Planner<'_> {
         }
         let (kind, own) = match node.kind {
             Kind::Join(join)
-                if join.kind == JoinKind::Left && is_required(&node.inputs[1], above) =>
+                if join.kind == JoinKind::Left && self.is_required(&node.inputs[1], above) =>
             {
                 (JoinKind::Inner, join.conditions)
             }
@@ -54,6 +54,24 @@ impl Planner<'_> {
             None => graph.conditions.extend(own),
         }
     }
+
+    /// Whether the conditions drop the rows in which an outer join has found nothing on this side.
+    pub(super) fn is_required(&self, side: &Node, conditions: &[Expr]) -> bool {
+        let filled = side.filled();
+        let is_null = |part: &Expr| part.as_slot().is_some_and(|slot| filled.contains(&slot));
+        // NULL is IN nothing.
+        let seeks_null = |it: &Expr| {
+            let set = it.subquery().map(|id| &self.subqueries[id]).filter(|it| it.is_membership());
+            !it.is_volatile()
+                && set.is_some_and(|set| {
+                    it.arguments()
+                        .iter()
+                        .take(set.outputs.len())
+                        .any(|it| becomes_null(it, &is_null))
+                })
+        };
+        conditions.iter().any(|it| rejects_nulls(it, &is_null) || seeks_null(it))
+    }
 }
 
 pub(super) fn may_flatten(node: &Node) -> bool {
@@ -65,13 +83,6 @@ pub(super) fn may_flatten(node: &Node) -> bool {
         Kind::Filter(conditions) => !conditions.iter().any(Expr::is_volatile),
         _ => false,
     }
-}
-
-/// Whether the conditions drop the rows in which an outer join has found nothing on this side.
-pub(super) fn is_required(side: &Node, conditions: &[Expr]) -> bool {
-    let filled = side.filled();
-    let is_null = |part: &Expr| part.as_slot().is_some_and(|slot| filled.contains(&slot));
-    conditions.iter().any(|it| rejects_nulls(it, &is_null))
 }
 
 pub(super) fn is_select_list(node: &Node) -> bool {

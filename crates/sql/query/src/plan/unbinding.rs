@@ -188,7 +188,14 @@ pub(super) fn keep_small_tables(program: &mut Program, estimator: &Estimator<'_>
     fn keep(node: &mut Node, runs: f64, estimator: &Estimator<'_>) {
         match &node.kind {
             Kind::Scan(scan) if estimator.rows_of(&scan.of) <= runs.min(MAX_KEPT_ROWS) => {
+                let is_bounded = scan
+                    .access
+                    .lower
+                    .iter()
+                    .chain(&scan.access.upper)
+                    .any(|it| it.0.reads(|_| true));
                 if let Some(Unbound { all_rows, picking, order, .. }) = estimator.unbind(node, true)
+                    && !(is_bounded && has_long_chains(&all_rows, &picking, estimator))
                 {
                     let (estimate, inputs) =
                         (node.estimate, [std::mem::take(node), all_rows.sorted(order)]);
@@ -217,6 +224,12 @@ pub(super) fn keep_small_tables(program: &mut Program, estimator: &Estimator<'_>
             super::prune::prune(&mut subquery.node, &subquery.outputs.iter().copied().collect());
         }
     }
+}
+
+/// Whether to try the conditions on each row that has one key costs more than a probe, which goes straight to its bound.
+fn has_long_chains(all_rows: &Node, picking: &Repeated, estimator: &Estimator<'_>) -> bool {
+    let keys = estimator.distinct(picking.keys.iter().map(|it| &it.0));
+    keys.is_some_and(|keys| all_rows.estimate.rows / keys > RANGE_WORK)
 }
 
 fn estimated(node: Node, rows: f64, cost: f64) -> Node {

@@ -116,6 +116,44 @@ fn parameters_shape_the_plan() {
 }
 
 #[test]
+fn an_in_on_its_right_side_makes_an_outer_join_an_inner_one() {
+    let mut ledger = Ledger::with(&[]);
+    let join = "SELECT a.id FROM entries a LEFT JOIN entries b ON b.account = a.id";
+    ledger.reads_little(
+        &format!("{join} WHERE b.id IN (SELECT reverses FROM entries WHERE id = 5000)"),
+        &[],
+        1,
+    );
+    for condition in [
+        "coalesce(b.id, 5000) IN (SELECT reverses FROM entries WHERE id = 5000)",
+        "b.id NOT IN (SELECT reverses FROM entries WHERE id = 0)",
+        "a.id IN (SELECT id FROM entries WHERE id = 20000 AND b.id IS NULL)",
+    ] {
+        assert_eq!(
+            ledger.run(&format!("{join} WHERE a.id = 20000 AND {condition}"), &[]).0,
+            1,
+            "{condition}"
+        );
+    }
+}
+
+#[test]
+fn a_small_table_is_probed_if_each_key_has_many_rows_beyond_the_bound() {
+    let mut ledger = Ledger::with(&[
+        "CREATE TABLE rates (kind int, day int, PRIMARY KEY (kind, day))",
+        "INSERT INTO rates SELECT n % 2, n FROM generate_series(1, 900) n",
+    ]);
+    for (bound, is_kept) in [("AND r.day <= e.account", false), ("", true)] {
+        let sql = format!(
+            "SELECT (SELECT day FROM rates r WHERE kind = e.id % 2 {bound} ORDER BY day DESC LIMIT 1) FROM entries e WHERE id <= 2000"
+        );
+        assert_eq!(ledger.run(&sql, &[]).0, 2000);
+        let plan = ledger.connection.rows(&format!("EXPLAIN {sql}"));
+        assert_eq!(format!("{plan:?}").contains("Hash if Repeated"), is_kept, "{plan:?}");
+    }
+}
+
+#[test]
 fn negations_and_subqueries_hide_no_key() {
     let mut ledger =
         Ledger::with(&["CREATE INDEX ON entries (reverses)", "CREATE INDEX ON entries (status)"]);
