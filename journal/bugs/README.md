@@ -7,15 +7,17 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 944: 915 fixed, 9 refused, 7 left, 13 no bug.
+Of 948: 919 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [An array that grew in place could pass the last subscript](appended-array-passes-its-last-subscript.md) | fixed |
+| wrong | [An array could end at subscript 2147483647](array-ended-at-the-last-integer.md) | fixed |
 | wrong | [A foreign key's action did not count in `pg_trigger_depth()`](cascades-did-not-count-in-the-trigger-depth.md) | fixed |
 | wrong | [The session's functions ignored the names of their arguments](names-of-arguments-ignored.md) | fixed |
+| wrong | [Texts of two collations were compared](texts-of-two-collations-were-compared.md) | fixed |
 
 ## access
 
@@ -564,9 +566,11 @@ Of 944: 915 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [`go-back --accept-loss` left both sides open](accept-loss-leaves-both-sides-open.md) | fixed |
 | promise | [A dry run passed functions that failed at their first call](dry-run-passes-broken-functions.md) | fixed |
 | promise | [A dump was restored in the wrong order, or stopped at a range](dump-lacked-dependencies.md) | fixed |
+| promise | [`pg_dump --inserts` stopped at a column named `system_user`](dump-with-inserts-stopped-at-system-user.md) | fixed |
 | promise | [Generated columns and indexes were accepted that PostgreSQL would not restore](generated-columns-break-a-dump.md) | fixed |
 | promise | [An import dropped ADMIN OPTION without a word](import-drops-admin-option.md) | fixed |
 | promise | [An import that followed looked healthy while it missed a new partition](import-misses-new-partitions.md) | fixed |
+| promise | [An import from 18 refused a child's own NOT NULL](import-refused-a-childs-own-not-null.md) | fixed |
 | promise | [An import refused a trigger's function that had a branch for each table](import-refuses-a-shared-trigger.md) | fixed |
 | promise | [One transaction that incremented many wide rows ended all slots](increments-of-many-wide-rows-end-all-slots.md) | fixed |
 | promise | [A dump of PostgreSQL 17 lost its grants](newer-dump-lost-its-grants.md) | fixed |

@@ -7,7 +7,7 @@ Found by tests of [the last fix](empty-partition-needs-no-replica-identity.md): 
 
 **Cause.** The binder looked only at which columns the conditions read. It knows no parameter, and literals become parameters.
 
-**Fix.** Each run decides with its values (`plan/unfit_partitions.rs`). It splits ORs and lists into cases, drops those that contradict themselves, and prunes by the rest.
+**Fix.** Each run decides with its values. It splits ORs and lists into cases, drops those that contradict themselves, and prunes by the rest.
 Of 1,200 random writes to empty tables, PostgreSQL 15 refused 718, and we refuse 509 of those and no other. The rest have conditions by which PostgreSQL might prune and we can't,
 such as a subquery or a join with VALUES. (NOT IN, functions of the key and the like were added later. Of 3,924 that PostgreSQL 18 refused in a harder draw, `d6ca74a0` ran 2,643, and 578 still run. None of the 1,026 others gets 55000.) They fail only at a row of the partition, so no such row is ever written.
 
@@ -21,10 +21,26 @@ that fails writes which PostgreSQL runs, while this lets through only writes of 
 Written casts, unions, `IN (VALUES ...)`, ANY, subqueries that are not joined, other partitioned tables, the clock, and keys of several columns or of an expression came last. A new draw of 5,000 aims at just
 those and at users' functions. PostgreSQL 18 refuses 4,328 of them. 1,963 ran before, and 605 do now. In three such draws, none of 2,065 that PostgreSQL runs gets 55000.
 
-**What can't be had.** No rule of the statement and the schema gives PostgreSQL's answer. `DELETE ... WHERE n = 1`, beside a partition with `CHECK (n > 3)`, runs there,
-and gets 55000 after `SET constraint_exclusion = off`. So the error is a trace of how far one planner gets. Each kind that is left could be followed with more of that planner, such as by calling users' functions
-while planning, but not all of them, nor for all its versions. The count of rows is true in every case.
+**The rule was then turned round.** Those tries asked whether a partition is surely reached, and let the write through if unsure. Now a write is refused unless PostgreSQL surely rules the partition out,
+and `plan/unfit_partitions/` follows its planner step by step: merged subqueries, folding, shared arms of an OR, classes of equal values, spans between bounds, and constraints.
+Logic is no guide, since that planner refuses much that can match no row. Each of these was found by comparing:
 
-**Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`.
+- In a join, a condition that is just false empties the join and not the table, and takes the other conditions with it. So knowing more can prune less.
+- A contradiction rules out a partition, but not those of a partition that is itself partitioned.
+- `(a, b) IN ((1, 2), (1, 3))` becomes `a = 1 AND (b = 2 OR b = 3)`, by which no hash of both is pruned.
+- Version 18 prunes by stable values at the start, but keeps the first partition if none is left.
+
+A new generator draws writes on 15 layouts, with casts, collations, joins, subqueries and users' functions far more often than programs have them. Against PostgreSQL 18:
+
+| Of 5,000 | Run, where it refuses | Refused, where it runs |
+|---|---|---|
+| Before, seed 1 | 1,431 | 5 |
+| The first version of this, seed 1 | 26 | 280 |
+| The second, seeds 3 and 4 | 0 and 1, which was then mended | 366 and 400 |
+
+**What is left.** The needless refusals, whose kinds [the manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists. That no write runs which PostgreSQL refuses is tested and not proved:
+each round of the generator found a rarer kind. It holds for default settings, and not for a generic plan, which prunes less. No row is written wrongly in any case.
+
+**Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty` and `ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql`.
 
 **Cost.** None unless a published partition lacks an identity.

@@ -105,8 +105,8 @@ pub use operator_class::type_compared_by;
 pub use outcomes::TransactionStatus;
 pub use overtaken::overtaken;
 pub use partition::{
-    Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, Restriction,
-    Strategy,
+    Inherited, Partition, PartitionBound, PartitionMap, Partitioning, RangeEdge, RegionSet,
+    Regions, Restriction, Strategy,
 };
 pub use policy::Policy;
 pub use publication::{Listing, Publication, Route};

@@ -14,24 +14,24 @@ use tidepool_types::{Comparison, KeyOrder, Result, Type, Value, bail, partition_
 use super::{PartitionBound, Partitioning, RangeEdge, Strategy, decode};
 use crate::{ObjectId, Table};
 
-const BELOW_ALL: u8 = 0;
-const VALUE: u8 = 1;
-const ABOVE_ALL: u8 = 2;
+pub(super) const BELOW_ALL: u8 = 0;
+pub(super) const VALUE: u8 = 1;
+pub(super) const ABOVE_ALL: u8 = 2;
 /// Lists of values are multiplied out up to this many keys. Beyond it they prune nothing.
 const MAX_COMBINATIONS: usize = 4096;
 
 /// The bounds of one table's own partitions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PartitionMap {
-    strategy: Strategy,
-    types: Vec<Type>,
+    pub(super) strategy: Strategy,
+    pub(super) types: Vec<Type>,
     /// By first key, each with the key after its last. A listed value is a range of one key.
-    ranges: BTreeMap<Key, (Key, ObjectId)>,
+    pub(super) ranges: BTreeMap<Key, (Key, ObjectId)>,
     /// By modulus and remainder.
-    buckets: BTreeMap<(u32, u32), ObjectId>,
+    pub(super) buckets: BTreeMap<(u32, u32), ObjectId>,
     /// In ascending order.
     moduli: Vec<u32>,
-    default: Option<ObjectId>,
+    pub(super) default: Option<ObjectId>,
     listed: Vec<(tidepool_base::Row, ObjectId)>,
 }
 
@@ -136,12 +136,6 @@ impl PartitionMap {
             }
         }
         found
-    }
-
-    /// The partition whose list of values has NULL.
-    pub fn listing_null(&self) -> Option<ObjectId> {
-        let holder = (self.strategy == Strategy::List).then(|| self.find(&[Value::Null]));
-        holder.flatten().filter(|&id| Some(id) != self.default)
     }
 
     /// For the keys that start with `prefix`, and whose other parts meet `rest`.
@@ -250,7 +244,7 @@ impl PartitionMap {
     }
 }
 
-fn encode<'v>(values: impl IntoIterator<Item = &'v Value>) -> Key {
+pub(super) fn encode<'v>(values: impl IntoIterator<Item = &'v Value>) -> Key {
     let mut key = Key::new();
     for value in values {
         key.push(VALUE);
@@ -260,7 +254,7 @@ fn encode<'v>(values: impl IntoIterator<Item = &'v Value>) -> Key {
 }
 
 /// Above every key that starts with these parts, and below all other greater ones.
-fn after(mut prefix: Key) -> Key {
+pub(super) fn after(mut prefix: Key) -> Key {
     prefix.push(ABOVE_ALL);
     prefix
 }

@@ -9,10 +9,12 @@
 //!    table that it names, and whoever closes a partition closes its ancestors too.
 
 mod map;
+mod regions;
 
 use std::sync::Arc;
 
 pub use map::{PartitionMap, Restriction};
+pub use regions::{RegionSet, Regions};
 use serde::{Deserialize, Serialize};
 use tidepool_base::Row;
 use tidepool_types::{Context, Type, Value, quote_identifier, quote_literal};

@@ -404,6 +404,7 @@ impl<'a> Binder<'a> {
             Err(error) => return self.cast_by_call(schema, name, values, location, error),
         };
         self.note_extension(location, || function.extension());
+        self.check_collation(&function, &values)?;
         if let Some(value) = self.cased(name, &values)? {
             return Ok(Call { value, returns_set: false });
         }

@@ -156,24 +156,13 @@ impl Binder<'_> {
         }
         let expr = match expr {
             Expr::Constant(Value::Null) => expr,
-            Expr::Slot(_)
-                if cast.is_identity() && from.is_integer() && to.is_integer() && from != *to =>
-            {
-                let is_in_condition = matches!(&self.levels[..], [it] if matches!(it.clause, super::Clause::Plain("WHERE")));
-                if is_in_condition && !self.partitioned.is_empty() {
-                    self.column_casts.push((expr.clone(), context == CastContext::Explicit));
-                }
-                expr
-            }
             _ if cast.is_identity() => expr,
             Expr::Constant(literal) if from == Type::Unknown => self.read_literal(literal, cast)?,
-            Expr::Slot(_) if !self.partitioned.is_empty() => {
-                let expr = Operation::Cast(Box::new(cast)).of([expr]);
-                self.column_casts.push((expr.clone(), context == CastContext::Explicit));
-                expr
-            }
             _ => Operation::Cast(Box::new(cast)).of([expr]),
         };
+        if context == CastContext::Explicit {
+            self.note_written_cast(&expr, &from, to);
+        }
         match was_such_a_row {
             true => Ok(Some(expr.typed(to.clone()))),
             false => self.admitted_row(expr.typed(to.clone())).map(Some),
@@ -344,6 +333,7 @@ impl Binder<'_> {
     pub(super) fn comparable(&mut self, value: Typed, sorted: bool) -> Result<Typed> {
         let value = self.settle_type(value)?;
         require_comparable(&value.data_type, sorted)?;
+        self.check_collation_of_key(&value)?;
         Ok(value)
     }
 }

@@ -6,13 +6,33 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf as ast;
 use tidepool_catalog::{Catalog, Collation, ObjectId, Relation};
-use tidepool_types::{Result, SqlError, Type, Value, bail, sql_error};
+use tidepool_types::{Function, Result, SqlError, Type, Value, bail, sql_error};
 
 use super::syntax::{self, required};
 use super::{Binder, Typed};
 use crate::expr::{Expr, Operation};
 
 const NO_COLLATION: u32 = 0;
+/// The built-ins that need a collation to tell whether texts are equal, besides the comparisons.
+const COMPARE_TEXTS: &[&str] = &[
+    "@>",
+    "<@",
+    "&&",
+    "^@",
+    "array_position",
+    "array_positions",
+    "array_remove",
+    "array_replace",
+    "hashtext",
+    "hashtextextended",
+    "position",
+    "replace",
+    "split_part",
+    "starts_with",
+    "string_to_array",
+    "string_to_table",
+    "strpos",
+];
 
 /// An expression's collation, and where that came from, in the words of PostgreSQL's manual.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -146,7 +166,56 @@ impl Binder<'_> {
         if let Some(defined) = self.catalog.collation(collation.id()) {
             self.depend_on(defined.id);
         }
+        self.note_disguised(&value.expr);
         Ok(Typed { collation: Derivation::Explicit(collation), ..value })
+    }
+
+    /// Fails if the function compares texts, even if only for equality, and its arguments don't settle on a collation.
+    pub(super) fn check_collation(&mut self, function: &Function, values: &[Typed]) -> Result<()> {
+        let is_text = |of: &Type| of.element().unwrap_or(of).is_string();
+        let compares = function.comparison.is_some() || COMPARE_TEXTS.contains(&function.name);
+        if !compares {
+            return Ok(());
+        }
+        for value in values {
+            self.check_collations_of_fields(&value.data_type)?;
+        }
+        if !function.arguments.first().is_some_and(is_text) {
+            return Ok(());
+        }
+        let common = Derivation::common(values)?;
+        common.settled(Collation::DEFAULT, "string comparison")?;
+        let is_overruled =
+            |it: &Typed| it.collation.collation() != common.collation() && it.expr.reads(|_| true);
+        // In PostgreSQL a `name` brings the collation "C".
+        let has = |test: fn(&Type) -> bool| {
+            values.iter().any(|it| test(it.data_type.element().unwrap_or(&it.data_type)))
+        };
+        let is_mixed =
+            has(|of| *of == Type::Name) && has(|of| !matches!(of, Type::Name | Type::Unknown));
+        if is_mixed || values.iter().any(is_overruled) {
+            values.iter().for_each(|it| self.note_disguised(&it.expr));
+        }
+        Ok(())
+    }
+
+    /// For a key of a sort or a group. PostgreSQL finds the conflict while parsing, unless a subquery hides it.
+    pub(super) fn check_collation_of_key(&self, key: &Typed) -> Result<()> {
+        if key.collation == Derivation::Indeterminate && key.expr.as_slot().is_none() {
+            bail!(COLLATION_MISMATCH, "collation mismatch between implicit collations");
+        }
+        key.collation.settled(Collation::DEFAULT, "string comparison")?;
+        self.check_collations_of_fields(&key.data_type)
+    }
+
+    fn check_collations_of_fields(&self, of: &Type) -> Result<()> {
+        let row = of.element().unwrap_or(of);
+        for (index, (_, field)) in row.fields().unwrap_or_default().iter().enumerate() {
+            Derivation::of_field(self.catalog, row, index)
+                .settled(Collation::DEFAULT, "string comparison")?;
+            self.check_collations_of_fields(field)?;
+        }
+        Ok(())
     }
 
     pub(super) fn variable(&self, index: usize, of: Type) -> Typed {
@@ -351,6 +420,9 @@ impl Binder<'_> {
         }
         if matches!(name, (None | Some("pg_catalog"), "width_bucket")) && arguments.len() == 2 {
             self.use_sort_keys(arguments)?;
+        }
+        if call.agg_distinct {
+            arguments.iter().try_for_each(|it| self.check_collation_of_key(it))?;
         }
         // An aggregate gets its distinct values in order, and most can tell.
         if call.agg_distinct && !is_extreme && name.1 != "count" {

@@ -109,8 +109,8 @@ pub struct Binder<'a> {
     ctes: Vec<Cte>,
     partitioned: Vec<std::sync::Arc<tidepool_catalog::Table>>,
     unfit_partitions: Vec<crate::plan::UnfitPartitions>,
-    /// Each cast of a column, and whether it was written. PostgreSQL prunes no partition by one that was.
-    column_casts: Vec<(Expr, bool)>,
+    /// See [`crate::plan::disguise`].
+    disguised: Vec<Expr>,
     /// Counts the columns and casts of domains so far.
     domain_uses: usize,
     /// That of the cast, call, column or subquery that has just been bound.
@@ -254,7 +254,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             partitioned: Vec::new(),
             unfit_partitions: Vec::new(),
-            column_casts: Vec::new(),
+            disguised: Vec::new(),
             inferred: Vec::new(),
             inferred_bases: BTreeMap::new(),
             domain_uses: 0,
@@ -342,17 +342,20 @@ impl<'a> Binder<'a> {
         self.note_columns_read();
         self.needs.columns.sort_unstable();
         self.needs.columns.dedup();
-        let Binder { subqueries, ctes, labels, partitioned, unfit_partitions, bodies, .. } = self;
-        let mut program = Program {
-            root,
-            outputs,
+        let Binder {
             subqueries,
             ctes,
             labels,
             partitioned,
-            unfit_partitions,
-            ..Program::default()
-        };
+            mut unfit_partitions,
+            disguised,
+            bodies,
+            ..
+        } = self;
+        let mut program =
+            Program { root, outputs, subqueries, ctes, labels, partitioned, ..Program::default() };
+        unfit_partitions.iter_mut().for_each(|it| it.complete(&program, &disguised));
+        program.unfit_partitions = unfit_partitions;
         program
             .for_each_mut(&mut |node| node.kind.each_expr_mut(&mut |it| bodies.replace_calls(it)));
         Ok((program, self.parameters, self.needs))

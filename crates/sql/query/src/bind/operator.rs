@@ -86,10 +86,7 @@ impl Binder<'_> {
             let right = operands.remove(1);
             return self.operator(symbol, operands.pop(), right);
         }
-        if function.comparison.is_some() && operands.iter().all(|it| it.data_type.is_string()) {
-            let default = tidepool_catalog::Collation::DEFAULT;
-            super::Derivation::common(&operands)?.settled(default, "string comparison")?;
-        }
+        self.check_collation(&function, &operands)?;
         if let Some(test) = self.cased(symbol, &operands)? {
             return Ok(test);
         }
@@ -136,6 +133,7 @@ impl Binder<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
         };
         let mut rest = self.test(symbol, left, right)?;
+        let is_row = !pairs.is_empty();
         if pairs.len() > 100 {
             bail!(FEATURE_NOT_SUPPORTED, "comparing rows of over 100 columns is not supported");
         }
@@ -165,6 +163,9 @@ impl Binder<'_> {
                 ),
             };
         }
+        if is_row && is_ordering(symbol) {
+            rest.clone().into_conjuncts().iter().for_each(|it| self.note_disguised(it));
+        }
         Ok(rest)
     }
 
@@ -186,7 +187,9 @@ impl Binder<'_> {
         for (left, right) in left.into_iter().zip(right) {
             let equals = Function::operator("=", Some(&left.data_type), &right.data_type)?;
             self.note_operator(|| equals.extension());
-            let operands = self.coerce_all(vec![left, right], &equals.arguments)?;
+            let operands = vec![left, right];
+            self.check_collation(&equals, &operands)?;
+            let operands = self.coerce_all(operands, &equals.arguments)?;
             tests.push(Operation::Same(Box::new(operation_of(equals))).of(operands));
         }
         Ok(Operation::And.of(tests))
@@ -295,6 +298,7 @@ impl Binder<'_> {
         if function.result != Type::Bool {
             bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
         }
+        self.check_collation(&function, &[left.clone(), array.clone()])?;
         let wanted = &function.arguments[1];
         if let Type::Array(_) = wanted {
             bail!(UNDEFINED_OBJECT, "could not find array type for data type {wanted}");
@@ -330,9 +334,16 @@ impl Binder<'_> {
         let mut array = None;
         match common.map(|common| common.without_typmod()) {
             Some(common) => {
+                let collation = super::Derivation::common(&fixed)?;
+                if fixed.iter().any(|it| it.data_type == Type::Name) {
+                    self.note_disguised(&left.expr);
+                }
                 let elements = fixed.into_iter().map(|item| self.coerce(item, &common));
                 let elements = elements.collect::<Result<Vec<_>>>()?;
-                array = Some(Operation::Array.of(elements).typed(common.array()));
+                array = Some(Typed {
+                    collation,
+                    ..Operation::Array.of(elements).typed(common.array())
+                });
             }
             None => others = fixed.into_iter().chain(others).collect(),
         }

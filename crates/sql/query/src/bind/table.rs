@@ -143,15 +143,26 @@ impl Binder<'_> {
         if self.is_shallow() {
             return Ok(Expr::NULL);
         }
-        let node = parse_expression(text)?;
-        let mut binder = self.inner();
-        let mut expr = binder.behind_barrier(self.role, owner, &text.uses, |binder| {
-            let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
-            binder.assign_late(value, to)
-        })?;
+        let mut expr = self.inner().stored(text, table, names, to, owner)?;
         // An error belongs to the row for which it is evaluated.
         _ = simplify(&mut expr);
         Ok(expr)
+    }
+
+    /// What that binder does.
+    pub(super) fn stored(
+        &mut self,
+        text: &StoredSql,
+        table: &Table,
+        names: &[&str],
+        to: &Type,
+        owner: Option<ObjectId>,
+    ) -> Result<Expr> {
+        let node = parse_expression(text)?;
+        self.behind_barrier(self.role, owner, &text.uses, |binder| {
+            let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
+            binder.assign_late(value, to)
+        })
     }
 
     /// For what is bound with every use of a table, though only some statements run it. As in

@@ -67,7 +67,7 @@ pub use self::refine::{Refinement, needs_constants};
 use self::rewrite::Planner;
 pub use self::shortcut::Shortcut;
 pub use self::simplify::{foldable_parts, simplify};
-pub use self::unfit_partitions::UnfitPartitions;
+pub use self::unfit_partitions::{Unfit, UnfitPartitions, disguise};
 pub use self::widening::narrowed;
 use crate::expr::{Deferred, Expr, Operation, Slot};
 use crate::node::{Cte, Estimate, Kind, Node, Program, SortKey, Subquery, SubqueryForm};

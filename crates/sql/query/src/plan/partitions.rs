@@ -192,7 +192,7 @@ impl KeyTest {
 }
 
 /// What a condition says of one part of a partition key, if anything.
-pub(super) fn test_in(condition: &Expr, part: &Expr, of: &TableSlots) -> Option<KeyTest> {
+fn test_in(condition: &Expr, part: &Expr, of: &TableSlots) -> Option<KeyTest> {
     let mut own = part.clone();
     own.replace(&mut |it| it.as_slot().map(|slot| Expr::Slot(Slot(of.first.0 + slot.0))));
     let is_fixed = |value: &Expr| value.is_plain() && !value.reads(|slot| of.contains(slot));

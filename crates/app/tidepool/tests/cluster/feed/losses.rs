@@ -258,7 +258,7 @@ fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if
         ("DELETE FROM root WHERE id IN (SELECT j FROM other WHERE j = 1)", "DELETE 0"),
         ("DELETE FROM root WHERE EXISTS (SELECT FROM other WHERE j = id)", "ERROR 55000"),
         ("DELETE FROM root WHERE EXISTS (SELECT FROM other WHERE j = id AND j = 1)", "DELETE 0"),
-        ("DELETE FROM root WHERE id IN (SELECT j FROM other WHERE j IS NULL)", "DELETE 0"),
+        ("DELETE FROM root WHERE id IN (SELECT j FROM other WHERE j IS NULL)", "ERROR 55000"),
         ("DELETE FROM root WHERE id IN (SELECT max(j) FROM other)", "ERROR 55000"),
         ("DELETE FROM root WHERE id = 1 AND id IN (SELECT max(j) FROM other)", "DELETE 0"),
         ("DELETE FROM root WHERE id IN (SELECT j FROM other GROUP BY j)", "ERROR 55000"),
@@ -283,6 +283,31 @@ fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if
             "ERROR 55000",
         ),
         ("DELETE FROM root WHERE now() < '2000-01-01'", "ERROR 55000"),
+        (
+            "CREATE FUNCTION one() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+            "CREATE FUNCTION",
+        ),
+        ("DELETE FROM root WHERE n = one()", "ERROR 55000"),
+        (
+            "DELETE FROM root WHERE id IN (SELECT j FROM other UNION SELECT 1 WHERE false)",
+            "ERROR 55000",
+        ),
+        ("DELETE FROM root USING other WHERE false", "ERROR 55000"),
+        ("DELETE FROM root USING other WHERE id = j AND j = 1", "DELETE 0"),
+        ("DELETE FROM root WHERE n = 1 AND n + 1 = 5", "ERROR 55000"),
+        ("DELETE FROM root WHERE (id, n) < (1, 0)", "ERROR 55000"),
+        ("DELETE FROM root WHERE coalesce(id) = 1", "ERROR 55000"),
+        ("DELETE FROM root WHERE id = ANY (NULL)", "DELETE 0"),
+        ("DELETE FROM root WHERE id = extract(year FROM now())::int", "DELETE 0"),
+        ("MERGE INTO root USING (SELECT 1 AS j) s ON id = j WHEN MATCHED THEN DELETE", "MERGE 0"),
+        ("DELETE FROM root USING (SELECT 2 AS j) s WHERE id = j::bigint", "ERROR 55000"),
+        ("DELETE FROM root USING (SELECT 1 AS j) s WHERE id = j::bigint", "DELETE 0"),
+        ("DELETE FROM root USING other WHERE id = 1 AND one() = 2", "ERROR 55000"),
+        (
+            "DELETE FROM root WHERE EXISTS (SELECT FROM (SELECT FROM other WHERE j = id AND j = 1) s)",
+            "ERROR 55000",
+        ),
+        ("MERGE INTO root USING other ON false WHEN MATCHED THEN DELETE", "ERROR 55000"),
         ("CREATE VIEW shown AS SELECT id AS number, n FROM root", "CREATE VIEW"),
         ("UPDATE shown SET n = 0 WHERE number = 1", "UPDATE 0"),
         ("ALTER TABLE unfit ADD CHECK (n > 5)", "ALTER TABLE"),
@@ -317,6 +342,38 @@ fn a_comparison_rules_out_the_partition_of_nulls_that_lacks_a_replica_identity()
         ("true", "ERROR 55000"),
     ] {
         let sql = format!("DELETE FROM root WHERE {condition}");
+        assert_eq!(client.query(&sql).lines(), [answer], "{sql}");
+    }
+}
+
+#[test]
+fn ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE ranges (k int, n int) PARTITION BY RANGE (k); CREATE TABLE rest PARTITION OF ranges DEFAULT;
+         CREATE TABLE low PARTITION OF ranges (PRIMARY KEY (k)) FOR VALUES FROM (1) TO (5);
+         CREATE TABLE high PARTITION OF ranges FOR VALUES FROM (5) TO (9) PARTITION BY LIST (n);
+         CREATE TABLE deep PARTITION OF high FOR VALUES IN (1);
+         CREATE TABLE hashes (k int, n int) PARTITION BY HASH (k, n);
+         CREATE TABLE bucket PARTITION OF hashes FOR VALUES WITH (MODULUS 64, REMAINDER 0);
+         CREATE TABLE words (w text) PARTITION BY LIST (w); CREATE TABLE word PARTITION OF words FOR VALUES IN ('a');
+         CREATE PUBLICATION p FOR TABLE ranges, hashes, words",
+    );
+    for (rows, answer) in [
+        ("ranges WHERE k BETWEEN 1 AND 4", "DELETE 0"),
+        ("ranges WHERE k > 0 AND k < 4", "ERROR 55000"),
+        ("ranges WHERE k = 6 AND n = 2", "DELETE 0"),
+        ("ranges WHERE k = 6 AND n > 0 AND n < 2", "ERROR 55000"),
+        ("ranges WHERE k > 7 AND k < 6", "ERROR 55000"),
+        ("hashes WHERE k = 1 AND n = 2", "DELETE 0"),
+        ("hashes WHERE (k, n) IN ((1, 2), (1, 3))", "ERROR 55000"),
+        ("words WHERE w = 'b'", "DELETE 0"),
+        ("words WHERE w = 'b' COLLATE \"C\"", "ERROR 55000"),
+        ("words WHERE w = 'b'::name", "ERROR 55000"),
+    ] {
+        let sql = format!("DELETE FROM {rows}");
         assert_eq!(client.query(&sql).lines(), [answer], "{sql}");
     }
 }
