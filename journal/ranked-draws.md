@@ -95,3 +95,40 @@ it did 460,000 to 610,000 on the busy machine. Its profile has `Ranks` missing t
 
 Lazy turns need three things more, and none changes the order's rule. Such a rank must not be overdue or step aside, since its refusal would be an error. Its holds are then edges for deadlocks:
 `Ranks` knows each commit's predecessors. And it must ask for no early timestamp, and register again in a new epoch.
+
+## Across an epoch
+
+Each demotion, restoration and join used to end all ranks. A client that has heard its id then gets 40001.
+
+| Option | Verdict |
+|---|---|
+| Drawers register again with the next coordinator | It would also have to learn who was stamped in the last epoch, on each row, and from nodes that may have left. Reasoned |
+| **A shard that stays the coordinator within an era keeps its `Ranks`** | Built. The comparison that keeps the order is the same one, on the same memory |
+
+A rank's number begins at its first epoch's timestamps, so any other coordinator refuses it. A commit whose request or answer was dropped asks again when its shard opens.
+A rank whose draw was never heard steps aside, and no time counts as overdue while the cluster is closed.
+
+**Still lost:** all ranks at an eviction, or when the coordinator itself leaves, is demoted or is restored. So is a rank whose stamp was on its way at the change, if a later one on its row was stamped too.
+An old epoch's timestamp must not arrive late, so we did not try to use that one. The sequence's stock still ends with each epoch.
+
+## Holds for slow machines
+
+On 12 machines the wait between a commit's start and its log was 28% longer than with `d6ca74a0`, while the log's own, whose code is the same, was 14% longer. That leaves about 1.4 ms.
+This machine was too busy to measure that, so we modelled the holds alone, in 25 lines. A hop is log-normal around 2.3 ms, two nodes stop for 10 ms in every 20, and half of all nodes stall once for 100 ms.
+6% of the transfers add to one fee row and 6% to one of 100 branches, 5% of the accounts are skewed, and a commit goes when it and all earlier ranks on its tags have come.
+
+| Transfers a second, nodes | Bits of a tag | Held | Mean hold, ms | From draw to stamp: p50, p90, p99 | The same without holds |
+|---|---|---|---|---|---|
+| 75,000, 12 | 16 | 9.8% | 1.8 | 9.8, 23, 96 | 9.2, 19, 90 |
+| | 20 | 7.5% | 1.4 | 9.6, 22, 96 | |
+| 150,000, 24 | 16 | 15.7% | 4.6 | 9.8, 38, 105 | 8.8, 18, 93 |
+| | 20 | 9.4% | 2.9 | 9.3, 27, 104 | |
+| 600,000, 96 | 16 | 79% | 61 | 78, 146, 178 | 8.9, 40, 102 |
+| | 20 | 18% | 16 | 10, 106, 176 | |
+| | exact | 14% | 14 | 9.9, 100, 175 | |
+
+**These are a model's figures, and no run has confirmed them.** They say three things.
+
+- Holds can explain those 1.4 ms and a longer tail, but hardly the median, which they move by 0.6 ms. The rest of it is probably the hosts, as the log's wait suggests.
+- It is not true that few transfers meet. All that pay one fee stand in one line, and each waits for the slowest before it. Ranks only on contended rows would keep just those holds, so we did not build that.
+- **Tags of 16 bits were too few.** Once running transfers name a fair share of them, one slow node's hold spreads from collision to collision, until nearly all are held. They now have 20, which takes the coordinator 16 MiB, and probably a miss of the processor's cache for each row.

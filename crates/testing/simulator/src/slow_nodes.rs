@@ -79,12 +79,20 @@ impl Saboteur {
 
     /// So quickly that the views catch pages and copies in transit, and some are skipped.
     async fn demote_at_will(&mut self, victim: usize) {
-        for _ in 0..self.random.between(1..=4) {
-            for duty in [Duty::Demoted(Slowness::Delay { millis: 0 }), Duty::Full] {
-                self.world.with(|world| world.assign_ideal_duty(victim, duty));
+        let demoted = Duty::Demoted(Slowness::Delay { millis: 0 });
+        for round in 0..self.random.between(1..=4) {
+            // Changes may share an epoch, either way.
+            let steps: [&[_]; 2] = match round {
+                1 => [&[(victim, demoted), (victim ^ 1, demoted)], &[(victim, Duty::Full)]],
+                2 => [&[(victim, demoted), (victim ^ 1, Duty::Full)], &[(victim, Duty::Full)]],
+                _ => [&[(victim, demoted)], &[(victim, Duty::Full)]],
+            };
+            for duties in steps {
+                self.world.with(|world| world.assign_ideal_duties(duties));
                 self.world.sleep(self.random.micros(100..=600_000)).await;
             }
         }
+        self.world.with(|world| world.assign_ideal_duties(&[(victim ^ 1, Duty::Full)]));
     }
 }
 

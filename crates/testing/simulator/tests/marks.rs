@@ -30,6 +30,7 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
         "rank_is_overtaken",
         "later_draw_was_made_ahead",
         "rank_meets_new_epoch",
+        "rank_asks_again",
         "second_run_takes_shared_rows",
     ];
     let reaches_the_last = |seed| {

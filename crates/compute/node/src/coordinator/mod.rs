@@ -24,9 +24,10 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(epoch: Epoch) -> Coordinator {
+    /// A shard that stays the coordinator within an era keeps the ranks of its `last` epoch.
+    pub fn new(epoch: Epoch, last: Option<Coordinator>) -> Coordinator {
         Coordinator {
-            numbers: Numbers::new(epoch),
+            numbers: Numbers::new(epoch, last.map(|it| it.numbers)),
             sequencer: Sequencer::default(),
             rounds: Rounds::default(),
         }

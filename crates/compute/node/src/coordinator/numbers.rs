@@ -27,12 +27,14 @@ pub struct Numbers {
 }
 
 impl Numbers {
-    pub fn new(epoch: Epoch) -> Numbers {
+    pub fn new(epoch: Epoch, last: Option<Numbers>) -> Numbers {
+        // Each rank takes a timestamp, so no earlier one has such a number.
+        let first_rank = Timestamp::start_of(epoch).0 + 1;
         Numbers {
             epoch,
             issued: Timestamp::start_of(epoch),
             dispenser: Dispenser::new(epoch),
-            ranks: Ranks::default(),
+            ranks: last.map_or_else(|| Ranks::numbered_from(first_rank), |it| it.ranks),
             has_asked_for_next: false,
         }
     }
@@ -93,6 +95,9 @@ impl Numbers {
     }
 
     pub fn review_ranks(&mut self, shard: &mut Services) {
+        if !shard.standing.is_open() {
+            return self.ranks.restart_clocks(shard.now);
+        }
         // A held commit's own shard waits for no longer than its patience.
         let limit = shard.patience.trips(MOST_TRIPS_TO_AWAIT_RANK).min(shard.config.patience / 4);
         self.ranks.give_up_after(limit, shard.now);

@@ -10,6 +10,8 @@
 //!
 //! A rank that is *heard* can't run again, and its client may be slow. So it is overdue only once a commit has been held for that long.
 //!
+//! Ranks outlive an epoch if their coordinator does. It refuses those of any other, since it can't know who has overtaken them.
+//!
 //! Rows are known only by their tags. Two that share one are ordered as one row, which is more than is needed.
 
 use std::collections::VecDeque;
@@ -31,6 +33,10 @@ pub struct Ranks<T> {
     drawers: VecDeque<Drawer<T>>,
     /// The number of the first of those.
     first: u64,
+    /// The number of the first of all.
+    oldest: u64,
+    /// No time counts before this.
+    restarted: Moment,
     /// Those that have passed, each after its predecessors.
     due: VecDeque<T>,
     /// Since when each commit has been held, oldest first. It is kept once a rank has been heard.
@@ -60,19 +66,19 @@ enum Stage<T> {
     Passed,
 }
 
-impl<T> Default for Ranks<T> {
-    fn default() -> Ranks<T> {
+impl<T> Ranks<T> {
+    pub fn numbered_from(first: u64) -> Ranks<T> {
         Ranks {
             rows: Vec::new(),
             drawers: VecDeque::new(),
-            first: 1,
+            first,
+            oldest: first,
+            restarted: Moment::ZERO,
             due: VecDeque::new(),
             holds: None,
         }
     }
-}
 
-impl<T> Ranks<T> {
     /// Returns the number of the new rank.
     pub fn draw(&mut self, rows: &[RowTag], is_heard: bool, now: Moment) -> u64 {
         if is_heard {
@@ -108,8 +114,16 @@ impl<T> Ranks<T> {
         }
     }
 
+    /// While the cluster is closed, no one can come for a stamp.
+    pub fn restart_clocks(&mut self, now: Moment) {
+        self.restarted = now;
+    }
+
     /// Stops waiting for those that drew longer ago.
     pub fn give_up_after(&mut self, limit: Duration, now: Moment) {
+        if now - self.restarted <= limit {
+            return;
+        }
         let limit_of =
             |it: &Drawer<T>| if it.is_heard { limit * LIMITS_PER_HEARD_RANK } else { limit };
         while self.drawers.front().is_some_and(|it| now - it.since > limit_of(it)) {
@@ -133,16 +147,23 @@ impl<T> Ranks<T> {
         self.due.pop_front()
     }
 
-    /// For the end of the epoch.
+    /// For the end of the epoch. Each is awaited again.
     pub fn take_held(&mut self) -> impl Iterator<Item = T> {
         self.drawers.iter_mut().filter_map(|it| match &mut it.stage {
-            Stage::Held(commit) => commit.take().map(|it| *it),
+            Stage::Held(commit @ Some(_)) => {
+                let commit = commit.take();
+                it.stage = Stage::Running;
+                commit.map(|it| *it)
+            }
             _ => None,
         })
     }
 
     /// Says whether the rank may have the next timestamp, and notes that it has. It may have several.
     pub fn stamp(&mut self, Rank { number, rows }: &Rank) -> bool {
+        if *number < self.oldest {
+            return false;
+        }
         let is_overtaken = rows.iter().any(|row| self.rows[row.index()].stamped > *number);
         if is_overtaken && !planted!(sql_overtaken_rank_is_stamped) {
             mark!(rank_is_overtaken);
@@ -202,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_commit_waits_only_for_the_earlier_drawers_of_its_rows() {
-        let ranks = &mut Ranks::default();
+        let ranks = &mut Ranks::numbered_from(1);
         let all = [&[1, 2][..], &[2, 3, 3], &[4], &[3, 1]].map(|rows| draw(ranks, rows, 0));
         assert_eq!(commit(ranks, &all[3]), []);
         assert_eq!(commit(ranks, &all[2]), [3]);
@@ -213,7 +234,7 @@ mod tests {
 
     #[test]
     fn one_that_steps_aside_lets_no_one_past_its_predecessor_and_is_refused_once_overtaken() {
-        let ranks = &mut Ranks::default();
+        let ranks = &mut Ranks::numbered_from(1);
         let [first, second, third] = [(); 3].map(|()| draw(ranks, &[1], 0));
         ranks.arrive(second.number, None, Moment::ZERO);
         assert_eq!(commit(ranks, &third), []);
@@ -226,8 +247,8 @@ mod tests {
     #[test]
     fn a_heard_rank_is_overdue_only_when_a_commit_has_been_held_for_long() {
         let (ranks, at) =
-            (&mut Ranks::default(), |millis| Moment::ZERO + Duration::from_millis(millis));
-        let rows = draw(&mut Ranks::default(), &[1], 0).rows;
+            (&mut Ranks::numbered_from(1), |millis| Moment::ZERO + Duration::from_millis(millis));
+        let rows = draw(&mut Ranks::numbered_from(1), &[1], 0).rows;
         let [_, quick] = [(); 2].map(|()| ranks.draw(&rows, true, at(0)));
         ranks.give_up_after(Duration::from_millis(20), at(100));
         ranks.arrive(quick, Some(quick), at(100));
@@ -238,8 +259,15 @@ mod tests {
     }
 
     #[test]
+    fn the_rank_of_an_earlier_coordinator_is_refused() {
+        let (old, ranks) = (draw(&mut Ranks::numbered_from(1), &[1], 0), &mut Ranks::numbered_from(9));
+        assert_eq!(commit(ranks, &old), [1]);
+        assert!(!ranks.stamp(&old));
+    }
+
+    #[test]
     fn no_one_waits_for_one_that_is_overdue() {
-        let ranks = &mut Ranks::default();
+        let ranks = &mut Ranks::numbered_from(1);
         let [_, slow, quick] = [0, 20, 30].map(|millis| draw(ranks, &[1], millis));
         assert_eq!(commit(ranks, &quick), []);
         ranks.give_up_after(Duration::from_millis(20), Moment::ZERO + Duration::from_millis(30));

@@ -26,6 +26,7 @@ use crate::recovery::newcomers::PostponedView;
 use crate::reporter::Reporter;
 use crate::services::Services;
 use crate::standing::{Departure, EVICTED};
+use crate::transactions::ranking::{Turnover, step_aside};
 use crate::transactions::handover::handle_await_stamp;
 use crate::transactions::open::Transactions;
 use crate::transport::mailbox::{Mail, Posted};
@@ -167,8 +168,11 @@ impl LiveShard {
             Message::RankedCommit(commit) if !is_current => {
                 coordinator::decline_ranked(shard, from, &commit)
             }
-            // These are about a submission, which may have been declined since.
-            Message::PassedVerdict(_) | Message::PassedProbe(_) => {
+            Message::Dispensed { drawn, .. } if !is_current => {
+                drawn.and_then(|it| it.rank).into_iter().for_each(|rank| step_aside(shard, rank))
+            }
+            // These are about a submission, which may have been declined since, or a rank, which may outlive its epoch.
+            Message::PassedVerdict(_) | Message::PassedProbe(_) | Message::StepAside { .. } => {
                 if let Some(coordinator) = coordinator {
                     coordinator.handle_message(shard, from, message);
                 }
@@ -193,7 +197,6 @@ impl LiveShard {
             Message::WantStamps { .. }
             | Message::Sequence(_)
             | Message::RankedCommit(_)
-            | Message::StepAside { .. }
             | Message::DrawKey(_)
             | Message::Submission(_)
             | Message::Report(_) => {
@@ -226,9 +229,11 @@ impl LiveShard {
             coordinator.resign(&mut self.services);
             self.settle();
         }
+        let turnover = Turnover::between(&self.services.standing.view, &view);
         self.recovery.enter(&mut self.services, &mut self.transactions, view);
-        self.coordinator =
-            (self.services.standing.coordinator() == Some(me)).then(|| Coordinator::new(epoch));
+        let last = self.coordinator.take().filter(|_| turnover == Turnover::Members);
+        self.coordinator = (self.services.standing.coordinator() == Some(me))
+            .then(|| Coordinator::new(epoch, last));
     }
 
     pub fn handle_storage(&mut self, now: Moment, event: StorageEvent) {

@@ -25,6 +25,7 @@ use crate::recovery::replay::{Replay, fence_former_members};
 use crate::services::Services;
 use crate::standing::Step;
 use crate::transactions::open::Transactions;
+use crate::transactions::ranking::Turnover;
 use crate::transport::merge::Part;
 use crate::transport::message::{Barrier, Headway, Message, TableLockMessage};
 
@@ -49,7 +50,8 @@ impl Recovery {
     /// Closes the shard, and starts the steps for a newer view.
     pub fn enter(&mut self, shard: &mut Services, transactions: &mut Transactions, view: View) {
         let old = &shard.standing.view;
-        let is_new_era = view.era > old.era;
+        let turnover = Turnover::between(old, &view);
+        let is_new_era = turnover == Turnover::Era;
         let joined: Vec<_> =
             view.shards().filter(|&it| it != shard.me && old.member_with(it).is_none()).collect();
         let last = if planted!(uninstalled_write_trusted) {
@@ -84,7 +86,7 @@ impl Recovery {
             transactions.enter_era(shard);
         } else {
             self.relock.enter_epoch();
-            transactions.enter_epoch(shard, &joined);
+            transactions.enter_epoch(shard, turnover, &joined);
         }
     }
 
@@ -190,6 +192,7 @@ impl Recovery {
             shard.table_locks.note_caught_up();
             transactions.finish_recovery(shard);
         }
+        transactions.ask_for_ranked_stamps(shard);
         transactions.unpark(shard);
     }
 }

@@ -80,9 +80,9 @@ impl EarlyDraw {
         }
     }
 
-    /// For a new epoch, whose coordinator knows nothing of it.
-    pub fn forget(&mut self) {
-        *self = EarlyDraw::default();
+    /// For a new epoch, whose dispenser knows nothing of it. Returns the rank that it had got.
+    pub fn forget(&mut self) -> Option<u64> {
+        std::mem::take(self).asked?.answer?.1.rank
     }
 
     fn standing_for(&self, sequence: TreeId, call: &SequenceCall) -> Option<&Call> {

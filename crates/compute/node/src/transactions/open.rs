@@ -13,6 +13,7 @@ use tidepool_protocol::{
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_LEASE};
+use crate::transactions::ranking::{Turnover, step_aside};
 use crate::transactions::acquire::Acquisition;
 use crate::transactions::commit::Stage;
 use crate::transactions::horizon::SnapshotClock;
@@ -431,7 +432,7 @@ impl Transactions {
     pub fn enter_era(&mut self, shard: &mut Services) {
         shard.stamps.forget_requests();
         shard.fresh_rows.clear();
-        self.forget_draws(true);
+        self.forget_draws(shard, Turnover::Era);
         self.with_each(|it| it.parting.is_owning_up(), |it| it.held.clear());
         self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
@@ -439,9 +440,14 @@ impl Transactions {
     }
 
     /// For a new epoch of the same era. The old coordinator's answers no longer count.
-    pub fn enter_epoch(&mut self, shard: &mut Services, joined: &[Incarnation]) {
+    pub fn enter_epoch(
+        &mut self,
+        shard: &mut Services,
+        turnover: Turnover,
+        joined: &[Incarnation],
+    ) {
         shard.stamps.ask_again();
-        self.forget_draws(false);
+        self.forget_draws(shard, turnover);
         self.with_each(|it| it.ranking.is_lost(), |it| it.stop_waiting_for_rank(shard));
         self.with_each(
             |it| matches!(it.work, Work::Drawing(_)),
@@ -464,11 +470,22 @@ impl Transactions {
         self.with_each(|it| it.is_closer(era), |it| it.update_table_locks(shard, joined));
     }
 
-    fn forget_draws(&mut self, is_new_era: bool) {
+    fn forget_draws(&mut self, shard: &mut Services, turnover: Turnover) {
+        let mut unused = Vec::new();
         for transaction in self.open.values_mut() {
-            transaction.early_draw.forget();
-            transaction.ranking.enter_epoch(is_new_era);
+            unused.extend(transaction.early_draw.forget());
+            transaction.ranking.enter_epoch(turnover);
         }
+        if turnover == Turnover::Members {
+            // So that a simulation repeats exactly.
+            unused.sort_unstable();
+            unused.into_iter().for_each(|rank| step_aside(shard, rank));
+        }
+    }
+
+    /// For an epoch that has just opened.
+    pub fn ask_for_ranked_stamps(&mut self, shard: &mut Services) {
+        self.with_each(|it| it.ranking.awaits_stamp(), |it| it.ranking.ask_again(shard, it.id.number));
     }
 
     /// Acknowledges the commits that closed table locks, now that every shard will look at the catalog.

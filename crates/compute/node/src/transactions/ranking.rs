@@ -5,7 +5,7 @@
 //! ```
 //!
 //! **Invariant.** A transaction that has drawn under shared rows commits only with a timestamp that the coordinator has given its
-//! *rank* (`coordinator/ranks.rs`), in the epoch of that draw. Others' commits are held for it, so it steps aside before it waits for a lock.
+//! *rank* (`coordinator/ranks.rs`), and no other coordinator will. Others' commits are held for it, so it steps aside before it waits for a lock.
 //! It has shown its client nothing, so if it loses its rank it runs again.
 //!
 //! The rank of lazy increments (`turns.rs`) is *heard*: that transaction stays open to its client, and fails if it loses the rank.
@@ -16,6 +16,7 @@ use std::hash::{BuildHasher, BuildHasherDefault};
 use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tidepool_base::control::View;
 use tidepool_base::{Timestamp, mark, planted};
 use tidepool_cache::Ticket;
 use tidepool_protocol::{
@@ -78,6 +79,29 @@ pub enum Errand {
     Record(EncodedWrites),
 }
 
+/// How much a new epoch changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turnover {
+    /// Or their duties. The coordinator stays, and keeps its ranks.
+    Members,
+    /// The next one knows of no rank.
+    Coordinator,
+    /// After an eviction, no owner knows which reservations were ranked either.
+    Era,
+}
+
+impl Turnover {
+    pub fn between(old: &View, new: &View) -> Turnover {
+        if new.era > old.era {
+            Turnover::Era
+        } else if new.staying_shards().next() != old.staying_shards().next() {
+            Turnover::Coordinator
+        } else {
+            Turnover::Members
+        }
+    }
+}
+
 #[derive(Default)]
 pub enum Ranking {
     #[default]
@@ -92,6 +116,8 @@ pub enum Ranking {
         rank: Rank,
         /// It has neither come for its timestamp nor stepped aside.
         is_awaited: bool,
+        /// The ticket with which it has come for a timestamp, until that is answered.
+        asked: Option<Ticket>,
     },
     /// It can't commit.
     Lost,
@@ -129,13 +155,13 @@ impl Ranking {
     pub fn note_draw(&mut self, number: Option<u64>) {
         if let (Ranking::Sharing(RankedDraw { rows, .. }), Some(number)) = (&mut *self, number) {
             let rank = Rank { number, rows: std::mem::take(rows) };
-            *self = Ranking::Ranked { rank, is_awaited: true };
+            *self = Ranking::Ranked { rank, is_awaited: true, asked: None };
         }
     }
 
     /// It keeps its rank unless a later one is stamped meanwhile.
     pub fn step_aside(&mut self, shard: &mut Services) {
-        if let Ranking::Ranked { rank, is_awaited: is_awaited @ true } = self {
+        if let Ranking::Ranked { rank, is_awaited: is_awaited @ true, .. } = self {
             mark!(rank_steps_aside);
             *is_awaited = false;
             step_aside(shard, rank.number);
@@ -157,18 +183,36 @@ impl Ranking {
     }
 
     pub fn send(&mut self, shard: &mut Services, transaction: u64, errand: Errand) {
-        let Ranking::Ranked { rank, is_awaited } = self else { unreachable!("it has no rank") };
+        let Ranking::Ranked { rank, is_awaited, asked } = self else {
+            unreachable!("it has no rank")
+        };
         *is_awaited = false;
+        *asked = if let Errand::Stamp(ticket) = errand { Some(ticket) } else { None };
+        if asked.is_some() && !shard.standing.is_open() {
+            return;
+        }
         let coordinator = shard.standing.coordinator().expect("it gave the rank");
         let commit = RankedCommit { transaction, rank: rank.clone(), errand };
         shard.send(coordinator, Message::RankedCommit(commit));
     }
 
-    /// The next coordinator knows of no rank. After an eviction, no owner knows which reservations were ranked either.
-    pub fn enter_epoch(&mut self, is_new_era: bool) {
+    pub fn awaits_stamp(&self) -> bool {
+        matches!(self, Ranking::Ranked { asked: Some(_), .. })
+    }
+
+    /// For an epoch that has just opened. What was asked before that gets no answer.
+    pub fn ask_again(&mut self, shard: &mut Services, transaction: u64) {
+        if let Ranking::Ranked { asked: Some(ticket), .. } = *self {
+            mark!(rank_asks_again);
+            self.send(shard, transaction, Errand::Stamp(ticket));
+        }
+    }
+
+    pub fn enter_epoch(&mut self, turnover: Turnover) {
         match self {
             Ranking::None | Ranking::Announced { .. } | Ranking::Forgone => {}
-            Ranking::Sharing(_) if !is_new_era => {}
+            _ if turnover == Turnover::Members => {}
+            Ranking::Sharing(_) if turnover == Turnover::Coordinator => {}
             _ if planted!(sql_rank_outlives_epoch) => *self = Ranking::None,
             _ => {
                 mark!(rank_meets_new_epoch);
@@ -302,9 +346,8 @@ impl Transaction {
         stamp: Option<Timestamp>,
     ) {
         // The commit may have been turned down since, and its transaction be in a second run.
-        if !matches!(self.ranking, Ranking::Ranked { .. }) {
-            return;
-        }
+        let Ranking::Ranked { asked, .. } = &mut self.ranking else { return };
+        asked.take_if(|asked| *asked == ticket);
         match stamp {
             Some(stamp) => {
                 shard.stamps.note_issued(stamp);

@@ -2,7 +2,7 @@
 
 use tidepool_base::{Change, Edit, Increment, TransactionId};
 use tidepool_protocol::{
-    Draw, EngineError, LockMode, Premise, Reply, Request, SequenceCall, WaitPolicy, Write,
+    Draw, EngineError, LockMode, Premise, Reply, Request, SequenceCall, Values, WaitPolicy, Write,
 };
 
 use crate::cluster::{Cluster, commit, key, lock, put};
@@ -170,19 +170,76 @@ fn a_row_that_many_read_sends_sharers_to_its_chain_until_only_those_are_left() {
     assert!((100..200).contains(&(0..1000).take_while(is_sent_to_chain).count()));
 }
 
+/// An earlier drawer that is still running and a later one that is held, across a change of members.
+fn meet(change: fn(&mut Cluster)) -> [Result<Reply, EngineError>; 2] {
+    let cluster = &mut at_rest();
+    let (first, held) = (draw(cluster, 2), draw(cluster, 3));
+    start_commit(cluster, held);
+    assert!(is_silent(cluster, held.0));
+    change(cluster);
+    (0..20).for_each(|_| cluster.step());
+    let now = cluster.now;
+    let early = cluster.node(3).take_reply(now, held.0);
+    assert!(early.as_ref().is_none_or(Result::is_err), "it has passed the earlier drawer");
+    start_commit(cluster, first);
+    let answers = [cluster.answer(first.0), early.unwrap_or_else(|| cluster.answer(held.0))];
+    cluster.rest();
+    assert!(!cluster.has_locks());
+    answers
+}
+
 #[test]
-fn ranks_end_with_their_epoch() {
-    for coordinator_dies in [true, false] {
-        let cluster = &mut at_rest();
-        let (first, held) = (draw(cluster, 2), draw(cluster, 3));
-        start_commit(cluster, held);
-        assert!(is_silent(cluster, held.0));
-        cluster.replace(if coordinator_dies { &[1] } else { &[] }, [4]);
-        start_commit(cluster, first);
-        for (payment, _) in [first, held] {
-            assert_eq!(cluster.answer(payment), Err(EngineError::Cascade));
-        }
-        cluster.rest();
-        assert!(!cluster.has_locks());
+fn ranks_end_with_their_coordinator_or_their_era() {
+    let changes: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.replace(&[1], [4]),
+        |cluster| cluster.demote(1),
+        |cluster| cluster.replace(&[], [4]),
+    ];
+    for change in changes {
+        assert_eq!(meet(change), [Err(EngineError::Cascade), Err(EngineError::Cascade)]);
     }
+}
+
+#[test]
+fn ranks_keep_their_order_across_any_other_epoch() {
+    let changes: [fn(&mut Cluster); 3] =
+        [Cluster::start_epoch, |cluster| cluster.demote(2), |cluster| cluster.demote(3)];
+    for change in changes {
+        assert_eq!(meet(change), [Ok(Reply::Committed), Ok(Reply::Committed)]);
+    }
+}
+
+#[test]
+fn an_epoch_at_any_step_of_a_draw_and_a_commit_costs_no_rank_and_leaves_no_hold() {
+    for (steps, is_drawing) in (0..8).flat_map(|it| [(it, false), (it, true)]) {
+        let cluster = &mut at_rest();
+        let payment = share(cluster, 3);
+        let meet_epoch = |cluster: &mut Cluster| {
+            (0..steps).for_each(|_| cluster.step());
+            cluster.demote(2);
+        };
+        if is_drawing {
+            meet_epoch(cluster);
+        }
+        assert!(matches!(cluster.answer(payment), Ok(Reply::Locked(_))));
+        let mut dispensed = call(cluster, payment, SequenceCall::Draw(1));
+        if dispensed.values.count == 0 {
+            let values = Values { next: 100, step: 1, count: 10 };
+            call_aside(cluster, SequenceCall::Stock(dispensed.generation, 0, values));
+            dispensed = call(cluster, payment, SequenceCall::Draw(1));
+        }
+        start_commit(cluster, (payment, dispensed.values.next as u32));
+        if !is_drawing {
+            meet_epoch(cluster);
+        }
+        let since = cluster.steps;
+        assert_eq!(cluster.answer(payment), Ok(Reply::Committed), "{steps}, {is_drawing}");
+        assert!(cluster.steps - since < 20, "it was held for a rank that no one has");
+    }
+}
+
+fn call_aside(cluster: &mut Cluster, request: SequenceCall) {
+    let other = cluster.begin(1);
+    call(cluster, other, request);
+    cluster.end(other);
 }

@@ -164,12 +164,15 @@ impl World {
     }
 
     /// It may demote anyone at any time, so long as someone stays.
-    pub fn assign_ideal_duty(&mut self, process: usize, duty: Duty) {
+    pub fn assign_ideal_duties(&mut self, duties: &[(usize, Duty)]) {
         let Control { view, leases, .. } = &mut self.ideal_control;
-        let is_it =
-            |it: &&mut Member| leases[&it.incarnation].process == process && !it.is_leaving();
-        if let Some(member) = view.members.iter_mut().rfind(is_it) {
-            member.duty = duty;
+        let before = view.members.clone();
+        for &(process, duty) in duties {
+            let is_it =
+                |it: &&mut Member| leases[&it.incarnation].process == process && !it.is_leaving();
+            view.members.iter_mut().rfind(is_it).into_iter().for_each(|it| it.duty = duty);
+        }
+        if view.members != before {
             self.start_epoch(false);
         }
     }
