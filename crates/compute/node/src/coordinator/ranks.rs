@@ -27,8 +27,8 @@ const LIMITS_PER_HEARD_RANK: u32 = 25;
 
 /// `T` is what a commit asks for.
 pub struct Ranks<T> {
-    /// By tag. Empty until the first draw.
-    rows: Vec<Newest>,
+    /// By tag: the numbers of its newest ranks, or zero. Empty until the first draw.
+    rows: Vec<[u64; 2]>,
     /// From the oldest that has not passed.
     drawers: VecDeque<Drawer<T>>,
     /// The number of the first of those.
@@ -43,12 +43,9 @@ pub struct Ranks<T> {
     holds: Option<VecDeque<(Moment, u64)>>,
 }
 
-/// The numbers of a row's ranks, or zero.
-#[derive(Clone, Copy, Default)]
-struct Newest {
-    drawn: u64,
-    stamped: u64,
-}
+/// A row's two numbers are an array, which the allocator can hand out zeroed without touching it.
+const DRAWN: usize = 0;
+const STAMPED: usize = 1;
 
 struct Drawer<T> {
     since: Moment,
@@ -84,10 +81,12 @@ impl<T> Ranks<T> {
         if is_heard {
             self.holds.get_or_insert_default();
         }
-        self.rows.resize(RowTag::COUNT, Newest::default());
+        if self.rows.is_empty() {
+            self.rows = vec![[0; 2]; RowTag::COUNT];
+        }
         let (number, mut predecessors) = (self.first + self.drawers.len() as u64, 0);
         for row in rows {
-            let before = std::mem::replace(&mut self.rows[row.index()].drawn, number);
+            let before = std::mem::replace(&mut self.rows[row.index()][DRAWN], number);
             if let Some(before) = self.unpassed(before) {
                 before.successors.push(number);
                 predecessors += 1;
@@ -164,12 +163,12 @@ impl<T> Ranks<T> {
         if *number < self.oldest {
             return false;
         }
-        let is_overtaken = rows.iter().any(|row| self.rows[row.index()].stamped > *number);
+        let is_overtaken = rows.iter().any(|row| self.rows[row.index()][STAMPED] > *number);
         if is_overtaken && !planted!(sql_overtaken_rank_is_stamped) {
             mark!(rank_is_overtaken);
             return false;
         }
-        rows.iter().for_each(|row| self.rows[row.index()].stamped = *number);
+        rows.iter().for_each(|row| self.rows[row.index()][STAMPED] = *number);
         true
     }
 
@@ -256,6 +255,14 @@ mod tests {
         assert_eq!(ranks.take_due(), None);
         ranks.give_up_after(Duration::from_millis(20), at(125));
         assert_eq!(ranks.take_due(), Some(quick));
+    }
+
+    #[test]
+    fn few_commits_are_held_for_strangers_among_as_many_as_a_large_cluster_has_running() {
+        let ranks = &mut Ranks::numbered_from(1);
+        let all = Vec::from_iter((0..10_000).map(|it| draw(ranks, &[2 * it, 2 * it + 1], 0)));
+        let held = all.iter().rev().filter(|it| commit(ranks, it).is_empty()).count();
+        assert!(held < 300, "{held} were held");
     }
 
     #[test]

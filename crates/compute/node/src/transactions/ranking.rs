@@ -31,20 +31,23 @@ use crate::wal::EncodedWrites;
 
 /// A hash of a row's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowTag([u8; 2]);
+pub struct RowTag([u8; 3]);
 
 pub type RowTags = SmallVec<[RowTag; 4]>;
 
 impl RowTag {
-    pub const COUNT: usize = 1 << u16::BITS;
+    /// Far more than all running transactions name, or holds for a slow node would spread from tag to tag until all are held.
+    pub const COUNT: usize = 1 << 20;
 
     pub fn of(row: &RowKey) -> RowTag {
         let hash = BuildHasherDefault::<FxHasher>::new().hash_one(row);
-        RowTag((hash as u16).to_le_bytes())
+        let [low, middle, high, ..] = hash.to_le_bytes();
+        RowTag([low, middle, high])
     }
 
     pub fn index(self) -> usize {
-        u16::from_le_bytes(self.0).into()
+        let [low, middle, high] = self.0;
+        u32::from_le_bytes([low, middle, high, 0]) as usize % Self::COUNT
     }
 }
 
