@@ -46,6 +46,17 @@
 
 ## Two disks that were found again
 
-At `3f920aef`, `simulator --seed 16 --stack full --turns` failed for liveness in the trial `TwoBadDisks`, with five stores. After the two log disks were put back as they had been,
-both stores took them for old, and waited. In between, successors had taken four seats from the third store. The seed's course has moved since, and it now passes, which shows nothing.
-Two bad disks are outside promise 6, and to wait is the safe side. Whether the register has a part in it was not tried.
+At `3f920aef`, `simulator --seed 16 --stack full --turns` failed for liveness in the trial `TwoBadDisks`, with five stores. The seed's course has moved since, so we built that commit again and traced it. The register has no part in it.
+
+1. Store 2 is cut off. Stores 0 and 1 share no slice, and each copies ahead for a seat of 2's in the other's slices.
+2. The map that seats them is proposed, and the power fails 7 ms later. The logs' disks of 0 and 1 are lost.
+3. All stores boot by the map before. By that, no slice has two bad disks. So 0 and 1 catch up, and serve.
+4. 0.35 s later a new leader commits the map that seats them. It names processes of before the cut, which might have served in those seats. So both take their doubts back (`reopen_trial`), and wait.
+5. The trial's operator sees them wait, and puts the first disks back. Those now really are old, since the stores have served from the others. So both wait again.
+
+**Each wait is what the stores' README prescribes,** and the trial wrongly takes a store that waits for one that has never served. It was left as it is, so it can fail that way again. Only the first wait was needless, since no earlier process had seen that map.
+
+| A way to avoid it | Why it was not built |
+|---|---|
+| A successor with a bad disk does not serve while a holder of that slice has one too | Two such stores would wait for each other for good if the former holder stays dead. Today they serve, and rightly |
+| A trial is not reopened if the former holder and both peers have told this process of the map before | It looks sound, since an heir needs the former holder to know of its seat, and a boot needs the peers. But it weakens a check against silent loss, and needs the model `inheritance` first |

@@ -24,7 +24,7 @@ lets a commit pass an open writer, and makes two readers of their own increments
 ## Draws
 
 A draw shares its booked rows, and gets a [rank](ranked-draws.md). The comparison at the coordinator keeps the order, so a hold may still end after 25 trips. Whoever is then overtaken gets 40001.
-Ranks end with their epoch, and no one registers again, so a change of members costs those transactions a retry.
+Ranks [end with their coordinator or their era](ranked-draws.md#across-an-epoch), which costs those transactions a retry.
 
 Two that have drawn under one row can't both go on to read it. So a draw shares only where its sequence has lately been followed by nothing but inserts, increments and the commit. Otherwise it takes the rows for itself.
 

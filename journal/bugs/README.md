@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 948: 919 fixed, 9 refused, 7 left, 13 no bug.
+Of 949: 920 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -367,6 +367,7 @@ Of 948: 919 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A join of wide rows took gigabytes on every node](wide-rows-exhausted-every-node.md) | fixed |
 | stop | [The check of an XML value ran past its timeout](xml-check-ignored-the-timeout.md) | fixed |
 | promise | [A connection that held one advisory lock leaked every other key](advisory-locks-leaked.md) | fixed |
+| promise | [Any change of epoch failed the transactions that had drawn under a shared row](an-epoch-ends-all-ranks.md) | fixed |
 | promise | [With a CACHE, 192 shards queued for seconds at a sequence's counter](blocks-too-small-for-their-queue.md) | fixed |
 | promise | [A cancelled commit waited up to 2 s for locks that it no longer wanted](cancelled-commit-waits-for-its-pages.md) | fixed |
 | promise | [A demoted node that had nearly recovered never got its share back](demoted-for-ever.md) | fixed |

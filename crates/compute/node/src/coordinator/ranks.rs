@@ -267,7 +267,8 @@ mod tests {
 
     #[test]
     fn the_rank_of_an_earlier_coordinator_is_refused() {
-        let (old, ranks) = (draw(&mut Ranks::numbered_from(1), &[1], 0), &mut Ranks::numbered_from(9));
+        let (old, ranks) =
+            (draw(&mut Ranks::numbered_from(1), &[1], 0), &mut Ranks::numbered_from(9));
         assert_eq!(commit(ranks, &old), [1]);
         assert!(!ranks.stamp(&old));
     }

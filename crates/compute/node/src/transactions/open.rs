@@ -13,10 +13,10 @@ use tidepool_protocol::{
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
 use crate::standing::{EVICTED, NO_LEASE};
-use crate::transactions::ranking::{Turnover, step_aside};
 use crate::transactions::acquire::Acquisition;
 use crate::transactions::commit::Stage;
 use crate::transactions::horizon::SnapshotClock;
+use crate::transactions::ranking::{Turnover, step_aside};
 use crate::transactions::{COMMIT_IS_OVER, Transaction, Work, drawing};
 use crate::transport::message::{Drawn, Message, TableLockMessage};
 
@@ -485,7 +485,10 @@ impl Transactions {
 
     /// For an epoch that has just opened.
     pub fn ask_for_ranked_stamps(&mut self, shard: &mut Services) {
-        self.with_each(|it| it.ranking.awaits_stamp(), |it| it.ranking.ask_again(shard, it.id.number));
+        self.with_each(
+            |it| it.ranking.awaits_stamp(),
+            |it| it.ranking.ask_again(shard, it.id.number),
+        );
     }
 
     /// Acknowledges the commits that closed table locks, now that every shard will look at the catalog.
