@@ -208,5 +208,8 @@ mod tests {
         tidepool_fuzz::recorded_message::<StoreStatus>("store-status");
         tidepool_fuzz::recorded_message::<NodeStatus>("node-status");
         tidepool_fuzz::recorded_message::<Mark>("marks");
+        tidepool_fuzz::recorded_message::<Piece>("pieces");
+        tidepool_fuzz::recorded_message::<tidepool_node::LogExcerpt>("log-excerpts");
+        tidepool_fuzz::recorded_message::<tidepool_catalog::Inventory>("inventories");
     }
 }

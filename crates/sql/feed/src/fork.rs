@@ -19,8 +19,8 @@ use crate::{HeldSlot, Lsn, Slot};
 /// Half of what `accept-loss` makes the epochs leap, since it may count from one that the feed has passed.
 const LEAST_LEAP: u32 = 2048;
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Forks {
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Forks {
     /// When the last leap was noted.
     noted: Epoch,
     /// By a slot's id.
@@ -29,7 +29,7 @@ struct Forks {
 
 impl FeedRow for Forks {}
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct End {
     /// The furthest that the slot's consumer can have come, unless it has lost changes.
     position: Lsn,

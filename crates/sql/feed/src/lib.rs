@@ -30,3 +30,19 @@ pub use views::{Standing, standings, views};
 
 /// Called on each thread that decodes for a session, which would otherwise keep to the cores of the one that started it.
 pub static ON_DECODING_THREAD: OnceLock<fn()> = OnceLock::new();
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<tidepool_catalog::FeedState>("feed-state");
+        tidepool_fuzz::recorded::<Slot>("feed-slots");
+        tidepool_fuzz::recorded::<segments::Segment>("feed-segments");
+        tidepool_fuzz::recorded::<segments::Spill>("feed-spills");
+        tidepool_fuzz::recorded::<fork::Forks>("feed-forks");
+        tidepool_fuzz::recorded::<Luggage>("feed-luggage");
+        tidepool_fuzz::recorded::<Arrival>("feed-arrivals");
+    }
+}

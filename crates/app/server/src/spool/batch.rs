@@ -28,7 +28,7 @@ pub struct Sighting {
 }
 
 /// Commits carry no time of day, so the scribe keeps committing these. They travel with the logs, whether or not a backup runs.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Tick(pub Vec<Sighting>);
 
 impl FeedRow for Tick {}
@@ -42,7 +42,7 @@ pub fn take_sightings(writes: &mut Vec<LoggedChange>) -> Vec<Sighting> {
     ticks.flat_map(|tick| tick.0).collect()
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub after: Timestamp,
     pub through: Timestamp,

@@ -13,3 +13,15 @@ mod cursors;
 pub(crate) use self::batch::Packed;
 pub use self::batch::{Sighting, Tick, take_sightings};
 pub use self::cursors::{Amendment, Cursor, Spool, Terms};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded::<Spool>("spool");
+        tidepool_fuzz::recorded::<batch::Header>("spool-batches");
+        tidepool_fuzz::recorded::<Tick>("spool-ticks");
+    }
+}

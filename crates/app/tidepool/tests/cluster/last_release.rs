@@ -22,7 +22,7 @@ impl Written {
         let (directory, packed) =
             (TempDir::new().unwrap(), repository(&format!("tests/last-release/{name}.tar.gz")));
         succeed(Command::new("tar").arg("-xzf").arg(packed).arg("-C").arg(directory.path()));
-        Written(directory, ["69d893fa", "d6ca74a0"].contains(&name))
+        Written(directory, ["69d893fa", "d6ca74a0", "format-15", "0.6"].contains(&name))
     }
 
     /// On the stores of a site.
@@ -62,6 +62,12 @@ impl Written {
             let (stored, wanted) = (BTreeSet::from_iter(stored), recorded(transfers).unwrap());
             assert!(wanted.lines().count() > 20, "there was no load");
             assert_eq!(wanted.lines().find(|id| !stored.contains(*id)), None, "a lost transfer");
+        }
+        if let Ok(answers) = recorded("newer-answers") {
+            assert_eq!(ask("newer-questions.sql"), answers);
+            let paid = "SELECT sum(paid), count(*) FROM newer.payees";
+            rows(&mut cluster.connect(0), "COMMIT PREPARED 'in doubt'");
+            assert_eq!(rows(&mut cluster.connect(1), paid), ["25|3"]);
         }
         let writes = "INSERT INTO bank.accounts (holder, balance) VALUES ('new', 0);
             INSERT INTO bank.entries SELECT '2027-06-01', id, 1 FROM bank.accounts;
@@ -112,13 +118,21 @@ macro_rules! for_each_release {
     )*};
 }
 
-for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1", formats_10_and_11: "69d893fa", formats_12_and_13: "d6ca74a0");
+for_each_release!(formats_4_and_5: "written", formats_6_and_7: "26ad91b", formats_8_and_9: "0f2cabe1", formats_10_and_11: "69d893fa", formats_12_and_13: "d6ca74a0", formats_14_and_15: "format-15", format_16: "0.6");
 
 fn go_on_with_its_stores(fixture: &str) {
     let written = Written::named(fixture);
     let cluster = written.start("first");
     succeed(&mut written.archive(cluster.tidepool(&["backup", "--to"])));
     written.assert_is_whole(&cluster, "acknowledged");
+    if let Ok(changes) = std::fs::read_to_string(written.0.path().join("changes")) {
+        let read = "SELECT data FROM pg_logical_slot_get_changes('unread', NULL, NULL)";
+        assert_eq!(changes.lines().filter(|it| it.starts_with("table")).count(), 94);
+        assert_eq!(
+            succeed(cluster.command("psql").args(["-XAtd", "followed", "-c", read])),
+            changes
+        );
+    }
     for store in ["store0", "store1", "store2"] {
         let has = |format| cluster.dir().join(format!("{store}/tidepool-store-{format}")).exists();
         eventually("the last release would not open it", || has(16) && !has(7) && !has(6));

@@ -94,7 +94,7 @@ pub(crate) struct Segment {
 }
 
 /// What the other series of a place need to know of a [`Segment`]. It can be read without the key.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub through: Timestamp,
     pub is_followed: bool,
@@ -662,6 +662,33 @@ mod tests {
         assert!(outlasts(0).await);
         assert!(outlasts(600).await);
         assert!(!outlasts(3600).await);
+    }
+
+    #[test]
+    fn the_last_release_is_understood() {
+        tidepool_fuzz::recorded_and_padded::<Manifest>(
+            "archive-manifests",
+            &[0; envelope::LATER_FIELDS],
+        );
+        tidepool_fuzz::recorded_and_padded::<Segment>(
+            "archive-segments",
+            &[0; envelope::LATER_FIELDS],
+        );
+        tidepool_fuzz::recorded::<Summary>("archive-summaries");
+        tidepool_fuzz::recorded_and_padded::<crate::dispute::Claim>(
+            "archive-disputes",
+            &[0; envelope::LATER_FIELDS],
+        );
+        tidepool_fuzz::recorded_and_padded::<crate::pairing::Claim>(
+            "archive-claims",
+            &[0; envelope::LATER_FIELDS],
+        );
+        tidepool_fuzz::recorded_and_padded::<crate::pairing::Report>(
+            "archive-reports",
+            &[0; envelope::LATER_FIELDS],
+        );
+        tidepool_fuzz::recorded::<crate::pairing::Pairing>("pairing");
+        tidepool_fuzz::recorded::<crate::target::State>("restore-state");
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::survey::Survey;
 
 const PREFIX: &str = "disputed-";
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// How far the refused cluster has each series' commits.
     shared: BTreeMap<String, Timestamp>,
@@ -44,8 +44,10 @@ impl Claim {
         let rivals = String::from_iter(self.lacked.keys().map(String::as_str));
         let name = format!("{PREFIX}{:08x}", crc32c::crc32c(rivals.as_bytes()));
         match archive.put_notice(&name, self).await {
-            Ok(()) => tracing::warn!("left {name} in the place, so restores from it need a choice"),
-            Err(error) => tracing::error!(%error, "cannot mark the place as disputed"),
+            Ok(()) => {
+                tracing::warn!("left {name} in the repository, so restores from it need a choice")
+            }
+            Err(error) => tracing::error!(%error, "cannot mark the repository as disputed"),
         }
     }
 

@@ -20,7 +20,7 @@ use crate::Error;
 const MAGIC: &[u8] = b"tidepool backup";
 /// Earlier formats are read too. Earlier segments lack up to [`LATER_FIELDS`].
 const FORMAT: u8 = 8;
-const LATER_FIELDS: usize = 6;
+pub(crate) const LATER_FIELDS: usize = 6;
 const FIRST_WITH_LABEL: u8 = 7;
 const OLDEST_FORMAT: u8 = 3;
 const PLAIN: u8 = 0;

@@ -22,7 +22,7 @@ const STORES_KEY: &[u8] = b"pairing stores";
 const TOKEN_KEY: &[u8] = b"pairing token";
 
 /// In the cluster of each paired site.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Pairing {
     /// All sites name their series after the cluster that had the place first.
     pub identity: ClusterId,
@@ -46,7 +46,7 @@ pub(crate) enum Event {
 }
 
 /// A site's right to a term. The site of the term before closes when it sees this.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// Random, and committed before the claim is made. A copy of the site's disks has its id, but not this.
     pub token: u64,
@@ -58,7 +58,7 @@ pub(crate) struct Claim {
 }
 
 /// A site's own file in the place. A standby keeps saying there how far it has come.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub series: String,
     pub through: Timestamp,
