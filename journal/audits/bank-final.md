@@ -57,7 +57,7 @@ The machine was shared with compilers and other tests, with a load of 40 to 205 
 | 8 | `250d4e8`, debug | 24, seed 6 | 21 | 264,942 | 24,563 | **KnownErrors**: finding 1, 10 times |
 
 **The audit was changed once, after run 1.** `promote --from` now refuses an archive with a later backup that the standby can't follow, as
-[the documents](../../docs/backups.md#keep-a-standby-site) say, and the audit took that for a failure. It now accepts that one refusal, only if the archive has started a new folder, and
+[the documents](../../docs/standby.md) say, and the audit took that for a failure. It now accepts that one refusal, only if the archive has started a new folder, and
 then promotes without `--from` and checks the books as before. [Someone else checked the change](changed-tests.md). The checker still catches all 61 doctored records.
 
 Five campaigns of [the older audit](../../scripts/audit) ran on `2e5b61d` with their usual options, and each kept every promise: `disks` (27 faults, with flipped bits

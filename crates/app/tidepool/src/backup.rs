@@ -34,8 +34,8 @@ impl Backup {
         let (cluster, stop) = (self.cluster.find()?, Rc::new(Cell::new(false)));
         if self.options.retire {
             match block_on(tidepool_backup::retire(cluster, &self.options))? {
-                true => println!("The cluster keeps nothing more for that place."),
-                false => println!("The cluster was keeping nothing for that place."),
+                true => println!("The cluster keeps nothing more for that repository."),
+                false => println!("The cluster was keeping nothing for that repository."),
             }
             return Ok(ExitCode::SUCCESS);
         }
@@ -142,8 +142,8 @@ pub struct StepDown {
 impl StepDown {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         block_on(tidepool_backup::step_down(self.cluster.find()?))?;
-        println!("Stepped down. The place has every commit, and this site is a standby.");
-        println!("No site takes writes until you run `tidepool promote --from PLACE` at one.");
+        println!("Stepped down. The repository has every commit, and this site is a standby.");
+        println!("No site takes writes until you run `tidepool promote --from REPOSITORY` at one.");
         Ok(ExitCode::SUCCESS)
     }
 }

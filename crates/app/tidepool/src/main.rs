@@ -77,7 +77,7 @@ enum Command {
     Standby(Logged<backup::Standby>),
     /// Have a standby stop following and take writes, and say up to when it has the commits
     Promote(Logged<backup::Promote>),
-    /// End a paired first site's writes, and leave it a standby once the place has every commit
+    /// End a paired first site's writes, and leave it a standby once the repository has every commit
     StepDown(Logged<backup::StepDown>),
     /// List the changes that only this paired site has, after another took over without its step-down
     LostCommits(Logged<backup::LostCommits>),

@@ -185,7 +185,7 @@ fn without_its_old_series_a_standby_crosses_only_to_one_with_all_its_commits() {
     break_off(&clone, followed(&clone, &clones), &clones);
     stop(followed(&clone, &clones));
     let refusal = fail(second.tidepool(&["promote", "--from"]).arg(&clones));
-    assert!(refusal.contains("has a gap") && refusal.contains("the right place"), "{refusal}");
+    assert!(refusal.contains("has a gap") && refusal.contains("the right repository"), "{refusal}");
 
     std::fs::remove_dir_all(&files(&archive)[0]).unwrap();
     rows(&mut first.connect(0), "INSERT INTO payments VALUES (4)");

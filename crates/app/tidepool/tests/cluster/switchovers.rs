@@ -384,7 +384,9 @@ fn after_a_full_stop_a_paired_site_opens_once_it_has_seen_the_place() {
     power_cut();
     let unmounted = first.scratch().join("unmounted");
     let mut elsewhere = pair.command(0, "backup --follow --paired");
-    assert!(fail(elsewhere.arg("--to").arg(unmounted)).contains("paired through another place"));
+    assert!(
+        fail(elsewhere.arg("--to").arg(unmounted)).contains("paired through another repository")
+    );
     let _backup = pair.tool(0);
     eventually("it is open", || takes_writes(first));
 }

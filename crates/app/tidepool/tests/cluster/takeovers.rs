@@ -80,7 +80,7 @@ fn a_standby_is_not_backed_up_and_not_promoted_from_a_place_that_lacks_its_serie
     assert!(refusal.contains("is a standby"), "{refusal}");
     for command in ["promote", "standby"] {
         let refusal = fail(second.tidepool(&[command, "--from"]).arg(unmounted.path()));
-        assert!(refusal.contains("Is it the right place"), "{refusal}");
+        assert!(refusal.contains("Is it the right repository"), "{refusal}");
     }
     succeed(second.tidepool(&["promote", "--from"]).arg(&archive));
     assert_eq!(rows(&mut second.connect(0), "TABLE payments"), ["1"]);

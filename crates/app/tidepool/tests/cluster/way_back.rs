@@ -26,8 +26,8 @@ fn url_of(cluster: &Cluster) -> String {
 
 /// The manual on schema changes.
 fn manual() -> &'static str {
-    let page = include_str!("../../../../../docs/change-feed.md");
-    page.split_once("### Changing the schema").unwrap().1.split("\n## ").next().unwrap()
+    let page = include_str!("../../../../../docs/way-back.md");
+    page.split_once("## Changing the schema").unwrap().1.split("\n## ").next().unwrap()
 }
 
 impl Move {

@@ -24,27 +24,27 @@ pub enum Error {
     #[error("another backup is writing to {0}")]
     Rival(String),
     #[error(
-        "{place} has {series}, a backup of another cluster. Give each cluster a place of its own"
+        "{place} has {series}, a backup of another cluster. Give each cluster a repository of its own"
     )]
     ForeignPlace { place: String, series: String },
     #[error(
         "{place} has {series}, with commits that this cluster lacks. That is of another cluster, \
-         perhaps on copies of the same disks, or this one has lost commits. Give it a place of its own"
+         perhaps on copies of the same disks, or this one has lost commits. Give it a repository of its own"
     )]
     ForkedPlace { place: String, series: String },
     #[error(
         "{place} has {series}, and this cluster runs on copies of the stores that it was taken \
-         from. Give it a place of its own"
+         from. Give it a repository of its own"
     )]
     OriginalsPlace { place: String, series: String },
     #[error(
         "{0} has commits that the later {1} lacks, so one is of a cluster that was started on copies \
-         of the other's disks. Move the unwanted one's folders away"
+         of the other's disks. Move the unwanted one's series away"
     )]
     Forked(String, String),
     #[error(
-        "{series} may be of a clone: another cluster with the same past was refused this place, and has \
-         left {file} there. Name the folder that you want with --folder{}. If the refused cluster was the \
+        "{series} may be of a clone: another cluster with the same past was refused this repository, and has \
+         left {file} there. Name the series that you want with --folder{}. If the refused cluster was the \
          clone, delete that file",
         common.as_ref().map(|it| format!(" (the last that both have is {it})")).unwrap_or_default()
     )]
@@ -99,11 +99,11 @@ pub enum Error {
     )]
     Ambiguous(jiff::Timestamp),
     #[error(
-        "{0} and {1} may be backups of different clusters. Move the unwanted one's folders away"
+        "{0} and {1} may be backups of different clusters. Move the unwanted one's series away"
     )]
     Mixed(String, String),
     #[error(
-        "{series} may have later commits, but {cause}. Make that folder readable, or move it away to \
+        "{series} may have later commits, but {cause}. Make that series readable, or move it away to \
          do without it"
     )]
     MayGoFurther { series: String, cause: Box<Error> },
@@ -120,11 +120,11 @@ pub enum Error {
     BegunEarlier,
     #[error(
         "this cluster's restore began with a backup that {place} lacks: {file} is missing. If that \
-         is the right place, and --keep has deleted it, restore into a new one"
+         is the right repository, and --keep has deleted it, restore into a new one"
     )]
     Vanished { place: String, file: String },
     #[error(
-        "{place} lacks {series} as far as this standby has it. Is it the right place, and mounted?"
+        "{place} lacks {series} as far as this standby has it. Is it the right repository, and mounted?"
     )]
     WrongPlace { place: String, series: String },
     #[error(
@@ -176,13 +176,13 @@ pub enum Error {
     )]
     NotPaired,
     #[error(
-        "this cluster is paired through another place than {0}. Is it the right one, and mounted? \
+        "this cluster is paired through another repository than {0}. Is it the right one, and mounted? \
          `backup --retire --unpair` ends the pairing"
     )]
     PairedElsewhere(String),
     #[error(
         "this cluster runs on copies of a paired site's stores. To use it apart, end its pairing with \
-         `tidepool backup --retire --to PLACE`, which leaves the original's alone"
+         `tidepool backup --retire --to REPOSITORY`, which leaves the original's alone"
     )]
     CopyOfPairedSite,
     #[error("this site has stepped down, and no site has taken over. Promote one first")]
@@ -207,7 +207,7 @@ pub enum Error {
          here. If that site is lost, do without its last commits with --accept-loss"
     )]
     NoHandover,
-    #[error("another site has claimed the place first")]
+    #[error("another site has claimed the repository first")]
     Outclaimed,
     #[error(
         "another site has taken over, so this one takes no more writes. `tidepool lost-commits` lists \

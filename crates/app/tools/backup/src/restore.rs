@@ -28,7 +28,7 @@ const TABLES_KEY: &[u8] = b"tables";
 #[derive(Clone, clap::Args)]
 pub struct RestoreOptions {
     /// What `tidepool backup` was given as --to
-    #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
+    #[arg(long, value_name = "REPOSITORY", env = "TIDEPOOL_RESTORE_FROM")]
     from: String,
     #[command(flatten)]
     key: KeyOptions,
@@ -42,7 +42,7 @@ pub struct RestoreOptions {
     /// Restore the latest state that can be had, even if the archive shows that the cluster went on after it
     #[arg(long, env = "TIDEPOOL_RESTORE_ACCEPT_LOSS")]
     accept_loss: bool,
-    /// Restore from this folder of the place, whatever else is there, as when two clusters claim it
+    /// Restore the series in this subdirectory of the repository, as when two clusters claim that
     #[arg(long, value_name = "NAME", env = "TIDEPOOL_RESTORE_FOLDER")]
     folder: Option<String>,
     /// Only read the backup and check it; no cluster is needed

@@ -45,7 +45,7 @@ impl Seat<'_> {
             _ if is_accepted => Ok(spool),
             Some(Cursor { gap: Some(why), .. }) => {
                 tracing::error!(
-                    "the cluster has given up commits that the place lacks, because {why}"
+                    "the cluster has given up commits that the repository lacks, because {why}"
                 );
                 Err(Error::Gap)
             }
@@ -104,7 +104,7 @@ pub(crate) async fn await_turn(
         if let Some((beats, stored)) = last.replace(now).filter(|it| *it != now) {
             if beats != now.0 && !std::mem::replace(&mut is_spare, true) {
                 tracing::info!(
-                    "another backup is writing to this place, so this one waits as a spare"
+                    "another backup is writing to this repository, so this one waits as a spare"
                 );
             }
             beaten = Instant::now();

@@ -35,11 +35,11 @@ const SILENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, clap::Parser)]
 pub struct StandbyOptions {
     /// Where `tidepool backup --follow` writes
-    #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
+    #[arg(long, value_name = "REPOSITORY", env = "TIDEPOOL_RESTORE_FROM")]
     from: String,
     #[command(flatten)]
     key: KeyOptions,
-    /// If two clusters claim the place: the folder to follow
+    /// If two clusters claim the repository: the subdirectory of the series to follow
     #[arg(long, value_name = "NAME", env = "TIDEPOOL_RESTORE_FOLDER")]
     folder: Option<String>,
     /// How many files of the first copy to write at once [default: as for a restore]
@@ -74,12 +74,12 @@ impl StandbyOptions {
 #[derive(Clone, clap::Args)]
 pub struct PromoteOptions {
     /// The archive, if it can be reached. What the standby lacks of it is applied first
-    #[arg(long, env = "TIDEPOOL_RESTORE_FROM")]
+    #[arg(long, value_name = "REPOSITORY", env = "TIDEPOOL_RESTORE_FROM")]
     from: Option<String>,
     /// Take over even if the archive shows that the first site has later commits, or goes on committing. Those are lost
     #[arg(long, env = "TIDEPOOL_PROMOTE_ACCEPT_LOSS")]
     accept_loss: bool,
-    /// If two clusters claim the place: the folder whose commits to take over
+    /// If two clusters claim the repository: the subdirectory of the series to take over
     #[arg(long, value_name = "NAME", env = "TIDEPOOL_RESTORE_FOLDER", requires = "from")]
     folder: Option<String>,
     #[command(flatten)]

@@ -192,7 +192,7 @@ impl Run<'_> {
             let question = self.source.load::<Timestamp>(QUESTION_KEY).await?;
             if let Some(asked) = question.filter(|_| question > answered) {
                 self.await_segment(asked);
-                let mut obstacle = "the place does not answer".to_owned();
+                let mut obstacle = "the repository does not answer".to_owned();
                 let awaiting = async {
                     while let Some(why) =
                         self.obstacle(asked).await.unwrap_or_else(|it| Some(it.to_string()))
@@ -214,7 +214,7 @@ impl Run<'_> {
     /// Why no standby is known to have that snapshot.
     async fn obstacle(&self, asked: Timestamp) -> Result<Option<String>, Error> {
         if self.archived.borrow().through < asked {
-            return Ok(Some("its backup is behind, or can't write to the place".into()));
+            return Ok(Some("its backup is behind, or can't write to the repository".into()));
         }
         let names = Report::of_others(self.source, self.site.archive).await?;
         for name in &names {
@@ -231,7 +231,9 @@ impl Run<'_> {
         }
         Ok(Some(match names.is_empty() {
             true => "no standby has been started with --paired".into(),
-            false => "the standby is behind, is not running, or can't write to the place".into(),
+            false => {
+                "the standby is behind, is not running, or can't write to the repository".into()
+            }
         }))
     }
 

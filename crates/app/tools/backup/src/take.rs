@@ -41,7 +41,7 @@ const LOST_TREE_PAUSE: Duration = Duration::from_secs(10);
 #[derive(Clone, clap::Parser)]
 pub struct BackupOptions {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables. It can hold many backups
-    #[arg(long, env = "TIDEPOOL_BACKUP_TO")]
+    #[arg(long, value_name = "REPOSITORY", env = "TIDEPOOL_BACKUP_TO")]
     to: String,
     #[command(flatten)]
     key: KeyOptions,
@@ -51,20 +51,20 @@ pub struct BackupOptions {
     /// With --follow, pair this site with the standbys that are given it too
     #[arg(long, env = "TIDEPOOL_BACKUP_PAIRED")]
     paired: bool,
-    /// With --follow, how often to read all rows again, which keeps a restore short
+    /// With --follow, how often to take a new base backup, which keeps a restore short
     #[arg(long, value_name = "TIME", env = "TIDEPOOL_BACKUP_EVERY", default_value = "24h")]
     every: jiff::SignedDuration,
-    /// With --follow, how many of those readings to keep, with the commits since [default: all]
+    /// With --follow, how many base backups to keep, with the commits since [default: all]
     #[arg(long, value_name = "N", env = "TIDEPOOL_BACKUP_KEEP")]
     keep: Option<std::num::NonZeroUsize>,
-    /// How much the cluster keeps for this place while the backup is away or behind, in one copy
+    /// How much the cluster keeps for this repository while the backup is away or behind, in one copy
     #[arg(long, alias = "backlog-mib", env = "TIDEPOOL_BACKUP_SPOOL_MIB", default_value_t = 256 << 10)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     spool_mib: u32,
-    /// Take no backup, but have the cluster keep nothing more for this place
+    /// Take no backup, but have the cluster keep nothing more for this repository
     #[arg(long, env = "TIDEPOOL_BACKUP_RETIRE")]
     pub retire: bool,
-    /// With --retire, end the site's pairing even if this is not its place, as when that is lost
+    /// With --retire, end the site's pairing even if this is not its repository, as when that is lost
     #[arg(long, env = "TIDEPOOL_BACKUP_UNPAIR", requires = "retire")]
     unpair: bool,
     /// The share of busy nodes' time that reading the rows may take. Of idle ones it takes more
@@ -482,7 +482,7 @@ impl Run<'_> {
             last_tried = Some(start.segments);
             let time = match self.take_base(start).await {
                 Err(error) if error.is_loss() && self.options.follow => {
-                    tracing::error!(%error, "the place has lost a part of the new rows, so they are read again");
+                    tracing::error!(%error, "the repository has lost a part of the new rows, so they are read again");
                     continue;
                 }
                 // The log is archived meanwhile, so an earlier base stays of use.

@@ -1,4 +1,4 @@
-//! Other people's consumers, and the commands of docs/change-feed.md.
+//! Other people's consumers, and the commands of docs/change-feed.md and docs/way-back.md.
 
 use serde_json::{Value, json};
 use tidepool_testbed::{Background, PASSWORD, eventually, fail, repository, rows, succeed};
@@ -9,7 +9,10 @@ use crate::start;
 
 /// The examples under a heading.
 fn documented(heading: &str) -> Vec<&'static str> {
-    let page = include_str!("../../../../../../docs/change-feed.md");
+    let page = concat!(
+        include_str!("../../../../../../docs/change-feed.md"),
+        include_str!("../../../../../../docs/way-back.md")
+    );
     let section =
         page.split("\n## ").find(|section| section.starts_with(heading)).expect("a section");
     section.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap().1).collect()
@@ -105,7 +108,10 @@ fn cut_over_with_a_way_back() -> Move {
 fn way_back_command(it: &Move, step: usize) -> std::process::Command {
     let ours = format!("postgres://tidepool@127.0.0.1:{}/tidepool", it.cluster.port(0));
     let mut shell = it.cluster.command("bash");
-    shell.args(["-ec", &documented("The way back")[step].replacen("tidepool", crate::TIDEPOOL, 1)]);
+    shell.args([
+        "-ec",
+        &documented("Set up and return")[step].replacen("tidepool", crate::TIDEPOOL, 1),
+    ]);
     shell
         .env("OLD", it.postgres.url("postgres"))
         .env("NEW", ours)

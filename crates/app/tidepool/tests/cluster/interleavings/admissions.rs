@@ -1,5 +1,7 @@
 //! The differences from PostgreSQL that the manual or the known issues name.
 
+use tidepool_testbed::repository;
+
 use super::grammar::DEFINING;
 use super::{Reaction, Sent};
 
@@ -187,11 +189,11 @@ pub fn admission_of_fewer_locks(sent: &[Sent; 3]) -> Option<&'static str> {
 }
 
 pub fn is_documented(words: &str) -> bool {
-    let document = concat!(
-        include_str!("../../../../../../docs/connections.md"),
-        include_str!("../../../../../../docs/guarantees.md"),
-        include_str!("../../../../../../docs/known-issues.md"),
-        include_str!("../../../../../../README.md")
-    );
-    document.split_whitespace().collect::<Vec<_>>().join(" ").contains(words)
+    let pages = std::fs::read_dir(repository("docs")).unwrap().map(|it| it.unwrap().path());
+    pages.chain([repository("README.md")]).filter(|it| it.extension() == Some("md".as_ref())).any(
+        |page| {
+            let text = std::fs::read_to_string(page).unwrap();
+            Vec::from_iter(text.split_whitespace()).join(" ").contains(words)
+        },
+    )
 }
