@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 949: 920 fixed, 9 refused, 7 left, 13 no bug.
+Of 950: 921 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -1045,6 +1045,7 @@ Of 949: 920 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A restarted store said that it was ready before it was a voter again](store-is-ready-before-it-votes.md) | fixed |
 | stop | [An address in `--stores` where no store ran hid the store of that position](unused-address-hides-a-store.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
+| stop | [Stores were made voters just as they had to heal a lost zone](voters-are-added-while-a-zone-is-silent.md) | fixed |
 | stop | [A write waited without end for a page that could not be read](write-waits-for-a-page.md) | fixed |
 | promise | [A node's first 08007 raised no alert](alert-misses-the-first-unknown-outcomes.md) | fixed |
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |

@@ -105,6 +105,9 @@ pub(super) fn choose_voters(map: &mut StoreMap, surveys: &[Survey]) {
         entry.state == StoreState::Member && surveys.iter().all(is_there)
     };
     let (mut fit, mut chosen) = (Vec::from_iter(map.members().filter(is_fit)), Vec::new());
+    let working_zones = BTreeSet::from_iter(fit.iter().map(|(_, it)| &it.zone));
+    let is_a_zone_out = (map.members().filter(|(_, it)| it.state == StoreState::Member))
+        .any(|(_, it)| it.zone.is_some() && !working_zones.contains(&it.zone));
     while chosen.len() < MOST_VOTERS && !fit.is_empty() {
         let is_leader = |store| surveys.iter().any(|survey| survey.me == store);
         let crowding = |store| neighbours(map, store, chosen.iter().copied());
@@ -117,7 +120,9 @@ pub(super) fn choose_voters(map: &mut StoreMap, surveys: &[Survey]) {
         voters.iter().all(|&it| 2 * neighbours(map, it, voters.iter().copied()) < voters.len())
     };
     let three = &chosen[..COPIES.min(chosen.len())];
-    if chosen.len() < MOST_VOTERS || (survives_any_zone(three) && !survives_any_zone(&chosen)) {
+    // More voters in the zones that are left would survive no further zone, and would be burdened just as they heal.
+    let are_three_as_good = survives_any_zone(three) || is_a_zone_out;
+    if chosen.len() < MOST_VOTERS || (are_three_as_good && !survives_any_zone(&chosen)) {
         chosen.truncate(COPIES);
     }
     if chosen.len() >= COPIES.min(map.stores.len()) {

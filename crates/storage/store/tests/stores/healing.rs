@@ -159,6 +159,19 @@ fn a_zone_is_lost_another_store_restarts_and_the_zone_comes_back() {
 }
 
 #[test]
+fn no_store_is_made_a_voter_while_a_zone_is_lost() {
+    let mut cluster = filled(Cluster::in_zones(&ZONES.repeat(3), 0));
+    let (before, zone) = (Vec::from_iter(cluster.map.voters()), [A, store(3), store(6)]);
+    zone.into_iter().for_each(|dead| cluster.crash(dead));
+    cluster.await_balance();
+    let during = Vec::from_iter(cluster.map.voters());
+    assert!(during.len() == 3 && during.iter().all(|it| before.contains(it)), "{during:?}");
+    zone.into_iter().for_each(|store| cluster.boot(store));
+    cluster.await_balance();
+    assert_eq!(cluster.map.voters().count(), 5);
+}
+
+#[test]
 fn no_zone_has_most_of_the_voters() {
     let map = first_map(0, &["a", "a", "a", "a", "b", "c"].map(Some));
     assert_eq!(Vec::from_iter(map.voters()), [0, 4, 5].map(StoreId));
