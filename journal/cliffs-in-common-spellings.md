@@ -52,12 +52,12 @@ The gains by themselves are counts, most of which `pgwire/tests/protocol/trips.r
 ## Three plans, by their CPU time
 
 On a busy machine the benchmark's times say nothing, so each statement's CPU time was taken instead: one node of one thread against one backend of PostgreSQL 18, 300,000 rows, seed 5100.
-49 of 317 took over three times as much, and a millisecond. The geometric mean was 1.31.
+49 of 317 took over three times as much, and a millisecond. The geometric mean was 1.31. After these three it was 46 and 1.19, in one run each, of which the mean is partly noise. Over ten times were 8, and then 6.
 
 | Kind | Cause | Before; after, in ms |
 |---|---|---|
-| `LEFT JOIN b ... WHERE b.id IN (SELECT ...)` (5124) | The IN did not make the join an inner one, so it could not start from `b` | 166; not yet measured |
-| The rate of a day, for each transfer | The small table was kept by currency, and 130 of its rows were tried against the bound each time | 138; not yet measured |
-| A bound list among the conditions (5172) | Planning searched the list from its start for each row of the sample | 19; not yet measured |
+| `LEFT JOIN b ... WHERE b.id IN (SELECT ...)` (5124) | The IN did not make the join an inner one, so it could not start from `b` | 166; 0.5 |
+| The rate of a day, for each transfer | The small table was kept by currency, and 130 of its rows were tried against the bound each time | 138; 29 |
+| A bound list among the conditions (5172) | Planning searched the list from its start for each row of the sample | 19; 10 |
 
 **Not fixed.** A probe of one partition costs 8 µs against 1.2, and its profile is flat: copying is 13%, and no function has over 5%. Carrying a range or a list across a join's equality would save most of those probes, and was not begun.

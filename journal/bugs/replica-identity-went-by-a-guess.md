@@ -36,7 +36,7 @@ A new generator draws writes on 15 layouts, with casts, collations, joins, subqu
 |---|---|---|
 | Before, seed 1 | 1,431 | 5 |
 | The first version of this, seed 1 | 26 | 280 |
-| The second, seeds 3 and 4 | 0 and 1, which was then mended | 366 and 400 |
+| Five later versions, 42 runs with 28 seeds | 0 or 1 in each: eight kinds, each then mended | 366 to 469 |
 
 **What is left.** The needless refusals, whose kinds [the manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists. That no write runs which PostgreSQL refuses is tested and not proved:
 each round of the generator found a rarer kind. It holds for default settings, and not for a generic plan, which prunes less. No row is written wrongly in any case.

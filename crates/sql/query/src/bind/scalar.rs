@@ -244,6 +244,9 @@ impl Binder<'_> {
             IsNotUnknown | Undefined => (Operation::IsNull, true, "IS NOT UNKNOWN"),
         };
         let test = operation.of([self.condition(required(&test.arg)?, name)?]);
+        if let Expr::Apply(Operation::IsNull, _) = test {
+            self.note_disguised(&test);
+        }
         Ok(if negated { test.negated() } else { test }.typed(Type::Bool))
     }
 

@@ -307,7 +307,18 @@ fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if
             "DELETE FROM root WHERE EXISTS (SELECT FROM (SELECT FROM other WHERE j = id AND j = 1) s)",
             "ERROR 55000",
         ),
+        (
+            "MERGE INTO root USING (SELECT 2 AS j) s ON id = j AND id IN (SELECT DISTINCT 2 FROM other) AND id = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (1)",
+            "ERROR 55000",
+        ),
         ("MERGE INTO root USING other ON false WHEN MATCHED THEN DELETE", "ERROR 55000"),
+        ("DELETE FROM root WHERE n IS NULL AND n + 1 IS NOT NULL", "ERROR 55000"),
+        (
+            "CREATE VIEW guarded WITH (security_barrier) AS SELECT * FROM root WHERE n = 1",
+            "CREATE VIEW",
+        ),
+        ("DELETE FROM guarded WHERE id = 1", "DELETE 0"),
+        ("DELETE FROM guarded WHERE id = NULL", "DELETE 0"),
         ("CREATE VIEW shown AS SELECT id AS number, n FROM root", "CREATE VIEW"),
         ("UPDATE shown SET n = 0 WHERE number = 1", "UPDATE 0"),
         ("ALTER TABLE unfit ADD CHECK (n > 5)", "ALTER TABLE"),
@@ -359,7 +370,8 @@ fn ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql() {
          CREATE TABLE hashes (k int, n int) PARTITION BY HASH (k, n);
          CREATE TABLE bucket PARTITION OF hashes FOR VALUES WITH (MODULUS 64, REMAINDER 0);
          CREATE TABLE words (w text) PARTITION BY LIST (w); CREATE TABLE word PARTITION OF words FOR VALUES IN ('a');
-         CREATE PUBLICATION p FOR TABLE ranges, hashes, words",
+         CREATE TABLE days (d date, f bool) PARTITION BY LIST (d); CREATE TABLE day PARTITION OF days FOR VALUES IN ('2024-01-01');
+         CREATE PUBLICATION p FOR TABLE ranges, hashes, words, days",
     );
     for (rows, answer) in [
         ("ranges WHERE k BETWEEN 1 AND 4", "DELETE 0"),
@@ -369,6 +381,9 @@ fn ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql() {
         ("ranges WHERE k > 7 AND k < 6", "ERROR 55000"),
         ("hashes WHERE k = 1 AND n = 2", "DELETE 0"),
         ("hashes WHERE (k, n) IN ((1, 2), (1, 3))", "ERROR 55000"),
+        ("days WHERE d = '2024-01-02'", "DELETE 0"),
+        ("days USING words WHERE d = timestamp '2024-01-01' AND d = '2024-01-02'", "ERROR 55000"),
+        ("days WHERE f IS UNKNOWN AND f = (d > '2020-01-01')", "ERROR 55000"),
         ("words WHERE w = 'b'", "DELETE 0"),
         ("words WHERE w = 'b' COLLATE \"C\"", "ERROR 55000"),
         ("words WHERE w = 'b'::name", "ERROR 55000"),

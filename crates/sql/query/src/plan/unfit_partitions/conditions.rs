@@ -15,8 +15,8 @@ const MAX_COMPUTED_SIZE: usize = 300;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Conditions {
     pub all: Vec<Expr>,
-    /// They hold of the table's rows that are matched, and say nothing of the others' rows.
-    pub outer: Vec<Expr>,
+    /// Others, through whose equalities no value is passed: those of an outer join, or all beside a security barrier.
+    pub isolated: Vec<Expr>,
     /// Then a condition that is just false empties the join, and not the table.
     pub is_joined: bool,
 }
@@ -28,13 +28,15 @@ struct Gathering<'p> {
     computed: BTreeMap<Slot, Expr>,
     found: Conditions,
     markers: i32,
+    /// Whether PostgreSQL may merge a subquery that we have not, and so know more values.
+    may_fold: bool,
 }
 
 impl Conditions {
     pub fn of(write: &Modify, rows: &Node, program: &Program, disguised: &[Expr]) -> Conditions {
-        let (computed, found, markers) = Default::default();
+        let (computed, found, markers, may_fold) = Default::default();
         let mut gathering =
-            Gathering { of: &write.of, program, disguised, computed, found, markers };
+            Gathering { of: &write.of, program, disguised, computed, found, markers, may_fold };
         match (&write.action, &rows.kind) {
             (Action::Merge(_), Kind::Join(join)) => {
                 gathering.found.is_joined = true;
@@ -42,7 +44,7 @@ impl Conditions {
                 let known = gathering.found.all.len();
                 join.conditions.iter().for_each(|it| gathering.condition(it));
                 if write.action.parts().into_iter().any(|it| matches!(it, Action::Insert { .. })) {
-                    gathering.found.outer = gathering.found.all.split_off(known);
+                    gathering.found.isolated = gathering.found.all.split_off(known);
                 }
             }
             _ => gathering.item(rows),
@@ -53,24 +55,19 @@ impl Conditions {
 
 impl Gathering<'_> {
     fn finish(mut self, rows: &Node) -> Conditions {
-        if !self.found.is_joined {
-            return self.found;
-        }
-        let (mut may_fold, mut has_barrier) = (false, false);
+        let (mut may_fold, mut has_barrier) = (self.may_fold, false);
         self.program.for_each(&mut |node| {
             may_fold |= matches!(&node.kind, Kind::Functions { calls, .. } if calls.iter().any(|it| !it.returns_set));
         });
-        let mut all = self.found.all.iter().chain(&self.found.outer);
-        // With a call's value PostgreSQL may find the conditions false, and then prunes a join by none of them.
-        if may_fold || all.any(Expr::calls_functions) {
+        let Conditions { all, isolated, is_joined } = &mut self.found;
+        // With more values PostgreSQL may find the conditions false, and then prunes a join by none of them.
+        if *is_joined && (may_fold || all.iter().chain(&*isolated).any(Expr::calls_functions)) {
             return Conditions { is_joined: true, ..Conditions::default() };
         }
         // Beside a barrier, it passes values only through the equalities that leak nothing.
         rows.for_each(&mut |it| has_barrier |= matches!(it.kind, Kind::Barrier));
         if has_barrier {
-            self.found
-                .all
-                .retain(|it| !it.reads(|_| true) || !it.reads(|slot| !self.of.contains(slot)));
+            isolated.append(all);
         }
         self.found
     }
@@ -166,7 +163,12 @@ impl Gathering<'_> {
     fn condition(&mut self, condition: &Expr) {
         for part in condition.clone().into_conjuncts() {
             self.found.is_joined |= part.has_subquery();
-            let test = self.join_with_subquery(&part).unwrap_or(part);
+            let test = self.join_with_subquery(&part);
+            let subquery = part.subquery().map(|id| &self.program.subqueries[id]);
+            self.may_fold |= test.is_none()
+                && subquery
+                    .is_some_and(|it| it.correlated && matches!(it.form, SubqueryForm::Exists));
+            let test = test.unwrap_or(part);
             let test = self.resolved(&test);
             self.found.all.push(test);
         }

@@ -138,7 +138,9 @@ fn provable(condition: &Expr) -> Expr {
                 )
             ),
         };
-        let is_beyond = is_beyond || it.comparisons().any(|it| it.0 == it.2);
+        let is_beyond = is_beyond
+            || matches!(it, Expr::Apply(Operation::IsNull, of) if of[0].as_slot().is_none())
+            || it.comparisons().any(|it| it.0 == it.2);
         is_beyond.then(|| conditions::opaque(it.clone()))
     });
     condition

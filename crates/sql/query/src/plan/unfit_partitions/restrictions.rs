@@ -43,11 +43,14 @@ pub(super) fn restrictions(
         });
         Some(canonical(all, false)).filter(|it| *it != FALSE).map(Expr::into_conjuncts)
     };
-    let mut own = match folded(&conditions.all).and_then(with_equivalences) {
-        None if !conditions.is_joined => return None,
-        own => own.unwrap_or_default(),
-    };
-    own.extend(folded(&conditions.outer).unwrap_or_default());
+    let is_consistent = |it: &Vec<Expr>| with_equivalences(it.clone()).is_some();
+    let (linked, isolated) =
+        (folded(&conditions.all).and_then(with_equivalences), folded(&conditions.isolated));
+    if !conditions.is_joined && (linked.is_none() || isolated.is_none()) {
+        return None;
+    }
+    let mut own =
+        Vec::from_iter(linked.into_iter().chain(isolated.filter(is_consistent)).flatten());
     own.retain(|it| it.reads(|_| true) && !it.reads(|slot| !of.contains(slot)));
     Some(own)
 }
@@ -124,6 +127,17 @@ fn with_equivalences(conditions: Vec<Expr>) -> Option<Vec<Expr>> {
         }
     }
     let equal = |left, right| Operation::Compare(Comparison::Equal).of([left, right]);
+    // PostgreSQL has a date and its cast in one class, and so may go by the other's value.
+    let casts =
+        classes.iter().flatten().filter(|it| matches!(it, Expr::Apply(Operation::Cast(_), _)));
+    let is_listed =
+        |it: &Expr| it.reads(|_| true) && classes.iter().flatten().any(|other| other == it);
+    let split = Vec::from_iter(
+        casts
+            .filter(|it| is_listed(&it.arguments()[0]))
+            .flat_map(|it| [it.clone(), it.arguments()[0].clone()]),
+    );
+    classes.retain(|class| !class.iter().any(|it| split.contains(it)));
     for class in classes {
         let (members, values): (Vec<_>, Vec<_>) =
             class.into_iter().partition(|it| it.reads(|_| true));
