@@ -24,7 +24,7 @@ Round trips and milliseconds for 5,000 rows, on three nodes that shared four cor
 
 Each row is the gain of its own part. **Left:** MERGE that changes a key, BEFORE triggers that may set one, upserts into partitions, FOR KEY SHARE, NOWAIT, and SKIP LOCKED without a LIMIT.
 
-### Why it stays off
+### Why it stayed off
 
 Some 600 random statements ran on PostgreSQL and with the switch on and off, beside a holder of one of their rows. The switch changed no row, no error and no order of triggers. It did change which locks are held:
 
@@ -37,6 +37,21 @@ Some 600 random statements ran on PostgreSQL and with the switch on and off, bes
 
 With the switch off, those runs also differed from PostgreSQL. [One cause](bugs/cascades-did-not-count-in-the-trigger-depth.md) is fixed. After that, 11 of 289 cascades still differed, all by a 40001 beside a writer of a child or under a stricter isolation level.
 One that had passed in place of 23503 did not recur, and is taken to have had that cause.
+
+### Mended, and on
+
+| Fault | Remedy | Price |
+|---|---|---|
+| Later children held while a trigger waits | It locks ahead only as far as the next trigger, or the next check that is still to be made | Beside a parent's row trigger, each action takes its own locks |
+| The same while an action waits for a key | An action's children and their keys are one turn. What lies beyond the last whole turn is given back | None |
+| The stronger lock of a later turn | A row goes back to the strongest mode that a served turn names | None |
+| DO NOTHING's skipped rows stay locked | It was the spill. A transaction now spills before it looks ahead, and `lock_in_turn` never does | None |
+
+Reading found more ways to wait with later locks in hand, and these now go row by row: a child's BEFORE STATEMENT trigger, a cascade that may change a child's partition,
+an upsert that sets a key under a condition, and a statement that calls a volatile function such as `pg_advisory_xact_lock`, or has a correlated subquery that locks.
+
+**Turning it on would not have helped the campaign that hung.** The look ahead stopped at the first row that had changed since the snapshot, or at the first busy key, and the rest of that batch of 1,024 went singly.
+After a wait behind another large write, every row has changed. It now checks such a row's conditions ahead, if they have no effects, and starts again after a setback, with a reach that follows its last success.
 
 ## The first few rows of an order
 

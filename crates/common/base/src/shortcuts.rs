@@ -73,8 +73,7 @@ shortcuts! {
     /// Triggers that only read share a snapshot, and the keys of many are read in one round trip.
     Foresight = foresight, ON, Live;
     /// A statement of many rows asks at once for the unique keys, children or advisory locks of its next ones, which saves a round trip or more for each.
-    /// It is off until someone other than its author has tried to break it. See `journal/locks-in-turn.md`.
-    LocksInTurn = locks_in_turn, OFF, Live;
+    LocksInTurn = locks_in_turn, ON, Live;
     /// A shard skips the empty leaves that it has crossed at the head of a queue.
     Vacancies = vacancies, ON, Live;
     /// A hot row goes to its next increment as soon as its holder's commit begins.

@@ -55,6 +55,11 @@ impl Survey {
     pub fn begin(transaction: &Transaction) -> Survey {
         Survey { view: transaction.latest_view(), writes: transaction.mark_writes() }
     }
+
+    /// Whether another transaction has since written the row at this locked key.
+    pub fn is_outdated_at(&self, row: &RowKey) -> bool {
+        self.view.newer_version(row).is_some()
+    }
 }
 
 /// A foreign key with its two tables, whose table locks the transaction has entered.

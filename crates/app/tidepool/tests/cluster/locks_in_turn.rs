@@ -1,9 +1,8 @@
 //! Statements whose rows each need further locks get those a batch at a time, and no one else can tell.
 
-use tidepool_testbed::{Client, Cluster, Postgres, eventually, rows};
+use tidepool_testbed::{Client, Cluster, Postgres, RawClient, eventually, rows};
 
 use crate::snapshots::{clients, run, value};
-use crate::{TIDEPOOL, words};
 
 const ROWS: u32 = 1000;
 const TABLES: &str = "
@@ -15,8 +14,7 @@ const CHILDREN: &str = "CREATE TABLE c (id int, parent int, other int, PRIMARY K
     UNION ALL SELECT -id, 5, NULL FROM generate_series(1, 100) id";
 
 fn start() -> Cluster {
-    let shortcuts = [("TIDEPOOL_SHORTCUTS", "locks_in_turn=on")];
-    Cluster::start_in(&shortcuts, TIDEPOOL, &words("--nodes 3 --threads 1"))
+    crate::start("--nodes 3 --threads 1")
 }
 
 fn referring(how: &str) -> String {
@@ -38,6 +36,15 @@ fn outcome(client: &mut Client, statement: &str) -> Vec<String> {
     outcome
 }
 
+fn round_trips(plan: &[String]) -> u32 {
+    let trips = plan.iter().find_map(|line| line.split_once("Round Trips: ")).expect("a count");
+    trips.1.trim_end_matches(|it: char| !it.is_ascii_digit()).parse().unwrap()
+}
+
+fn await_a_waiter(watcher: &mut RawClient) {
+    eventually("it waits", || value(watcher, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1");
+}
+
 /// Each case is what comes first, and a statement.
 fn compare(cases: &[(&str, &str)], are_quick: bool) {
     let (cluster, postgres) = (start(), Postgres::start());
@@ -55,9 +62,7 @@ fn compare(cases: &[(&str, &str)], are_quick: bool) {
         }
         if are_quick {
             let plan = rows(ours, &format!("BEGIN; EXPLAIN ANALYZE {statement}; ROLLBACK"));
-            let trips =
-                plan.iter().find_map(|line| line.split_once("Round Trips: ")).expect("a count");
-            assert!(trips.1.parse::<u32>().unwrap() < ROWS / 5, "{statement}: {plan:#?}");
+            assert!(round_trips(&plan) < ROWS / 5, "{statement}: {plan:#?}");
         }
     }
 }
@@ -112,6 +117,9 @@ fn rows_of_one_batch_that_meet_come_out_as_on_postgres() {
         (&keyed, "UPDATE t SET id = -id"),
         (&keyed, "UPDATE t SET id = id - 1"),
         (&adopting, "DELETE FROM t WHERE id < 900"),
+        ("", "UPDATE t SET n = (n IN (SELECT nullif(other, 3) FROM c WHERE c.id <= t.id % 9 ORDER BY id FOR SHARE))::int WHERE id < 60"),
+        ("", "UPDATE t SET n = (nullif(id, 7) < ANY (SELECT other FROM c WHERE id BETWEEN -1 AND 30 ORDER BY id FOR SHARE))::int"),
+        ("", "UPDATE t SET n = ((id, n) <> ALL (SELECT parent, other % 10 FROM c WHERE id BETWEEN t.id - 3 AND t.id % 20 FOR SHARE))::int"),
         ("", "UPDATE t SET tag = 'k' || id + 1"),
         ("", "UPDATE t SET tag = 'x' || id % 990"),
         ("", "UPDATE t SET id = id + 1000 + 0 / (id - 700)"),
@@ -158,14 +166,14 @@ fn a_statement_that_waits_holds_no_later_lock_and_leaves_none_that_it_has_not_ne
     ] {
         run(&mut holder, &format!("BEGIN; SET LOCAL lock_timeout = '20s'; {held}"));
         batch.query(&format!("BEGIN; {statement}; ROLLBACK")).send();
-        eventually("it waits", || {
-            value(&mut watcher, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"
-        });
+        await_a_waiter(&mut watcher);
         run(&mut holder, &format!("{later}; ROLLBACK"));
         assert_eq!(batch.lines().pop().unwrap(), "ROLLBACK", "{statement}");
     }
     for (statement, unneeded) in [
         (skipping, "id <= 1000"),
+        ("SELECT g = ANY (SELECT id FROM t WHERE id > g - 9 ORDER BY id FOR UPDATE) FROM generate_series(20, 30) g", "id > 30"),
+        ("SELECT g > ALL (SELECT id FROM t ORDER BY id LIMIT 900 FOR UPDATE) FROM unnest('{20, 5, 30}'::int[]) g", "id > 30"),
         ("SELECT FROM t ORDER BY id LIMIT 700 FOR UPDATE", "id > 700"),
         ("SELECT FROM t ORDER BY id LIMIT 700 FOR UPDATE; ROLLBACK; BEGIN; DECLARE few CURSOR FOR
             SELECT FROM t ORDER BY id LIMIT 700 FOR UPDATE; FETCH 20 FROM few", "id > 20"),
@@ -173,5 +181,74 @@ fn a_statement_that_waits_holds_no_later_lock_and_leaves_none_that_it_has_not_ne
         run(&mut batch, &format!("BEGIN; {statement}"));
         run(&mut holder, &free("t", unneeded));
         run(&mut batch, "ROLLBACK");
+    }
+}
+
+#[test]
+fn a_change_of_keys_takes_few_round_trips_after_a_wait() {
+    let cluster = start();
+    let [mut holder, mut batch, mut watcher] = clients(&cluster);
+    run(&mut batch, "SET max_parallel_workers_per_gather = 0");
+    for (held, end, changed) in [
+        ("UPDATE t SET n = n + 1", "COMMIT", "900"),
+        ("UPDATE t SET tag = tag || 'y' WHERE id % 3 = 0; DELETE FROM t WHERE id % 50 = 0", "COMMIT", "980"),
+        ("INSERT INTO t VALUES (0, 'k2x')", "ROLLBACK", "1000"),
+    ] {
+        run(&mut holder, &format!("DROP TABLE IF EXISTS t, news; {TABLES}"));
+        run(&mut holder, &format!("BEGIN; {held}"));
+        batch.query("EXPLAIN ANALYZE UPDATE t SET tag = tag || 'x' WHERE n < 10").send();
+        await_a_waiter(&mut watcher);
+        run(&mut holder, end);
+        let plan = batch.lines();
+        assert!(round_trips(&plan) < ROWS / 5, "{held}: {plan:#?}");
+        assert_eq!(value(&mut watcher, "SELECT count(*) FROM t WHERE tag LIKE '%x'"), changed);
+    }
+}
+
+#[test]
+fn a_cascade_that_waits_holds_no_more_than_postgres_would() {
+    let cluster = start();
+    let [mut holder, mut batch, mut watcher] = clients(&cluster);
+    let waiting = referring(
+        "ON DELETE CASCADE; CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS
+           'BEGIN PERFORM pg_advisory_xact_lock(old.id); RETURN NULL; END';
+         CREATE TRIGGER gate AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION gate()",
+    );
+    let keyed = referring("ON UPDATE CASCADE, DROP CONSTRAINT c_pkey, ADD PRIMARY KEY (parent, id)");
+    let twice = referring(
+        "ON DELETE CASCADE, ADD FOREIGN KEY (other) REFERENCES t ON DELETE SET NULL;
+         CREATE INDEX ON c (other); TRUNCATE c; INSERT INTO c VALUES (1, 25, 20), (2, 23, NULL)",
+    );
+    let later = "SELECT FROM c WHERE parent > 23 FOR UPDATE NOWAIT";
+    for (first, held, statement, later) in [
+        (waiting, "SELECT pg_advisory_xact_lock(23)", "DELETE FROM t WHERE id > 9", later),
+        (keyed, "SELECT FROM c WHERE parent = 23 FOR KEY SHARE", "UPDATE t SET id = -id WHERE id > 9", later),
+        (
+            twice,
+            "SELECT FROM c WHERE id = 2 FOR UPDATE",
+            "DELETE FROM t WHERE id > 9",
+            "SELECT FROM c WHERE id = 1 FOR KEY SHARE NOWAIT",
+        ),
+    ] {
+        run(&mut holder, &format!("DROP TABLE IF EXISTS c, t, news; {TABLES}; {CHILDREN}; {first}"));
+        run(&mut holder, &format!("BEGIN; {held}"));
+        batch.query(&format!("BEGIN; {statement}; ROLLBACK")).send();
+        await_a_waiter(&mut watcher);
+        run(&mut holder, &format!("{later}; ROLLBACK"));
+        assert_eq!(batch.lines().pop().unwrap(), "ROLLBACK", "{first}");
+    }
+}
+
+#[test]
+fn rows_that_do_nothing_skips_stay_free_though_it_spills() {
+    let cluster = start();
+    let [mut loader, mut other, _] = clients(&cluster);
+    run(&mut loader, "CREATE TABLE t (id int PRIMARY KEY, tag text UNIQUE);
+        INSERT INTO t SELECT id, 'k' || id FROM generate_series(2, 8000, 2) id");
+    for memory in ["64kB", "1MB"] {
+        run(&mut loader, &format!("BEGIN; SET LOCAL tidepool.transaction_memory = '{memory}';
+            INSERT INTO t SELECT id, 'k' || id FROM generate_series(1, 8000) id ON CONFLICT DO NOTHING"));
+        run(&mut other, "BEGIN; SET LOCAL lock_timeout = '10s'; SELECT FROM t FOR UPDATE NOWAIT; DELETE FROM t; ROLLBACK");
+        run(&mut loader, "ROLLBACK");
     }
 }

@@ -1,13 +1,13 @@
 //! Taking many locks before their statement comes to the rows, and no more than fit into memory.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidepool_base::{Change, KeyRange, TreeId, mark};
 
 use super::buffer::{Slot, Step};
 use super::locks::Grant;
-use super::{Result, Transaction};
+use super::{Result, Source, Transaction};
 use crate::{LockMode, Request, RowKey, WaitPolicy};
 
 const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
@@ -67,6 +67,7 @@ impl Transaction {
 
     /// For a statement that is about to take these locks, one turn after another. Takes those of the first turns without a wait,
     /// and returns how many turns have them all. So it never holds a later lock while it waits for an earlier one.
+    /// It never spills, since an intent could not be given back: see [`Self::spill_if_due`].
     pub async fn lock_in_turn(&self, turns: &[Vec<(RowKey, LockMode)>]) -> Result<usize> {
         if self.state().attempt.staging.is_staged() {
             return Ok(0);
@@ -83,15 +84,34 @@ impl Transaction {
             wanted.entry((Reverse(*mode), row.tree)).or_default().push(row.clone());
         }
         for ((Reverse(mode), _), rows) in wanted {
-            self.lock_free(&rows, mode).await?;
+            self.observe(Source::Rows).await?;
+            self.lock_in_runs(&rows, mode, WaitPolicy::Skip).await?;
         }
         let served = turns.iter().take_while(|turn| turn.iter().all(is_held)).count();
-        let kept = BTreeSet::from_iter(turns[..served].iter().flatten().map(|it| &it.0));
-        let later =
-            lacking[served..].iter().flatten().map(|it| &it.0).filter(|it| !kept.contains(it));
         mark!(locks_are_taken_in_turn, served > 0);
         mark!(later_turns_give_locks_back, served < turns.len());
-        self.unlock_all_unused(&Vec::from_iter(later.cloned())).await.map(|()| served)
+        let later = lacking[served..].iter().flatten().map(|it| &it.0);
+        self.unlock_all_but(&turns[..served], later).await.map(|()| served)
+    }
+
+    /// Leaves each of `rows` with no more of a lock than these turns and its uses need.
+    pub async fn unlock_all_but(
+        &self,
+        turns: &[Vec<(RowKey, LockMode)>],
+        rows: impl Iterator<Item = &RowKey>,
+    ) -> Result<()> {
+        let mut kept = BTreeMap::from_iter(rows.map(|row| (row, None)));
+        for (row, mode) in turns.iter().flatten() {
+            if let Some(least) = kept.get_mut(row) {
+                *least = Some(*mode).max(*least);
+            }
+        }
+        self.unlock_down_to(kept.into_iter()).await
+    }
+
+    /// For a moment at which it holds no lock that it may yet give back.
+    pub async fn spill_if_due(&self) -> Result<()> {
+        if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) }
     }
 
     /// Whether it inserts without a request, as a worker may.
@@ -129,22 +149,26 @@ impl Transaction {
         if self.state().attempt.staging.is_staged() {
             return Ok(());
         } else if self.state().assumes_free_since().is_some() {
-            return if self.is_spill_due() { Box::pin(self.relieve()).await } else { Ok(()) };
+            return self.spill_if_due().await;
         }
         self.lock_while_narrow(rows, LockMode::NoKeyUpdate, WaitPolicy::UnlessTaken).await
     }
 
-    /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
-    /// much as it may keep.
     async fn lock_while_narrow(
         &self,
-        mut rows: &[RowKey],
+        rows: &[RowKey],
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<()> {
-        if !self.prepare_to_lock(rows, mode).await? {
-            return Ok(());
+        match self.prepare_to_lock(rows, mode).await? {
+            true => self.lock_in_runs(rows, mode, wait).await,
+            false => Ok(()),
         }
+    }
+
+    /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
+    /// much as it may keep.
+    async fn lock_in_runs(&self, mut rows: &[RowKey], mode: LockMode, wait: WaitPolicy) -> Result<()> {
         let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
         while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
             let (pace, seen) = (self.state().locking_paces.of(tree), fresh.len());

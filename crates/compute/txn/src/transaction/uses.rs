@@ -70,12 +70,20 @@ impl Transaction {
 
     /// Leaves each key with no more of a lock than is needed. It ends no one's use.
     pub async fn unlock_all_unused(&self, rows: &[RowKey]) -> Result<()> {
+        self.unlock_down_to(rows.iter().map(|row| (row, None))).await
+    }
+
+    /// The same, for keys that may each have a mode to keep in any case.
+    pub(super) async fn unlock_down_to(
+        &self,
+        rows: impl Iterator<Item = (&RowKey, Option<LockMode>)>,
+    ) -> Result<()> {
         let (mut unused, mut weakened) = (Vec::new(), Vec::new());
-        for row in rows {
+        for (row, least) in rows {
             let buffer = &mut self.usable_state()?.buffer;
             let Some(position) = buffer.position(row) else { continue };
             let slot = buffer.slot(position);
-            match slot.needed_mode() {
+            match slot.needed_mode().max(least) {
                 needed if needed >= slot.mode => {}
                 Some(mode) => {
                     slot.mode = Some(mode);

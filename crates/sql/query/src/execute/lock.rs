@@ -28,6 +28,8 @@ const MAX_BATCH_ROWS: usize = MAX_LISTED_KEYS;
 /// A statement that has filled a batch may have many rows to go, and would spend most of its time waiting.
 const MAX_LATER_BATCH_ROWS: usize = 1024;
 const ROWS_BEFORE_RUNS: usize = 4;
+/// After a look at the next rows' keys that served few, so many go the usual way.
+const ROWS_AFTER_SETBACK: usize = 16;
 const MISSES_BEFORE_PEEKING: usize = 2;
 
 pub struct LockRows<'p> {
@@ -55,6 +57,8 @@ pub struct LockRows<'p> {
     rows_wanted: usize,
     /// For each target and saved row of a batch, what [`Departure::rule_out`] has said.
     ruled_out: Vec<Vec<[bool; 2]>>,
+    /// The saved row at which it next locks the keys that an UPDATE changes, and for how many rows at most.
+    next_keys: (usize, usize),
     /// Under SKIP LOCKED, which of the saved rows are worth trying. All, if this is empty.
     free: Vec<bool>,
     misses: usize,
@@ -102,6 +106,7 @@ impl<'p> LockRows<'p> {
             batch_rows: 1,
             rows_wanted: usize::MAX,
             ruled_out: Vec::new(),
+            next_keys: (usize::MAX, 0),
             free: Vec::new(),
             misses: 0,
             found: 0,
@@ -174,11 +179,13 @@ impl<'p> LockRows<'p> {
             return Ok(());
         } else if std::mem::replace(&mut self.stage, Stage::Locking) == Stage::Gathered {
             Box::pin(self.lock_batch(run, host)).await?;
-            if self.saved.len() >= ROWS_BEFORE_RUNS && self.is_batched && self.lock.is_for_writing {
-                Box::pin(self.lock_changing_keys(run, host)).await?;
-            }
+            let may_change_keys = self.is_batched && self.lock.is_for_writing;
+            self.next_keys = (if may_change_keys { 0 } else { usize::MAX }, usize::MAX);
         }
         while self.position < self.saved.len() {
+            if self.position == self.next_keys.0 && self.saved.len() - self.position >= ROWS_BEFORE_RUNS {
+                Box::pin(self.lock_changing_keys(run, host)).await?;
+            }
             if self.peeks() && self.free.is_empty() {
                 Box::pin(self.peek(run)).await?;
             }
@@ -237,7 +244,7 @@ impl<'p> LockRows<'p> {
     }
 
     /// For the UPDATE above, if that changes unique keys.
-    async fn lock_changing_keys(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
+    async fn lock_changing_keys(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         let mut write = None;
         run.program.for_each(&mut |node| match &node.kind {
             Kind::Modify(modify) if std::ptr::eq(&node.inputs[0], self.node) => {
@@ -247,13 +254,54 @@ impl<'p> LockRows<'p> {
         });
         let Some(modify) = write.filter(|it| changes_keys(it, run)) else { return Ok(()) };
         let mut turns = Turns::default();
-        for (position, at) in self.keys[0].iter().enumerate() {
-            run.write(self.carried, self.saved.row(position));
-            if !add_update(&mut turns, modify, at, run, host).await? {
+        for position in (self.position..self.saved.len()).take(self.next_keys.1) {
+            turns.push(Vec::new());
+            let is_known = match self.foresee(position, run, host).await? {
+                Some(true) => add_update(&mut turns, modify, &self.keys[0][position], run, host).await,
+                other => other.is_some(),
+            };
+            if !is_known {
+                turns.pop();
                 break;
             }
         }
-        turns.lock(host.transaction()).await.map(drop)
+        let served = turns.lock(host.transaction()).await?;
+        let passed = if served < ROWS_BEFORE_RUNS { ROWS_AFTER_SETBACK } else { served + 1 };
+        self.next_keys = (self.position + passed, 4 * served + ROWS_AFTER_SETBACK);
+        Ok(())
+    }
+
+    /// What [`Self::lock_current`] will say of a saved row, if that can be told without a request or an effect.
+    /// It leaves the row in the slots.
+    async fn foresee(
+        &self,
+        position: usize,
+        run: &mut Run<'p>,
+        host: &mut dyn Host,
+    ) -> Result<Option<bool>> {
+        let (of, at) = (&self.lock.targets[0].of, &self.keys[0][position]);
+        run.write(self.carried, self.saved.row(position));
+        let Some(row) = host.transaction().locked_row(at) else { return Ok(None) };
+        if host.transaction().has_written_since(at, run.view().step()) {
+            return Ok(None);
+        }
+        let is_newer = run.view().newer_version(at).is_some();
+        if is_newer {
+            let mut is_known = host.transaction().isolation() == Isolation::ReadCommitted
+                && self.ruled_out[0][position][usize::from(row.is_none())]
+                && self.lock.recheck.iter().all(Expr::is_plain);
+            Redo::each_expr(&self.lock.redo, &mut |expr| is_known &= expr.is_plain());
+            if !is_known {
+                return Ok(None);
+            }
+        }
+        let Some(row) = row else { return Ok(is_newer.then_some(false)) };
+        load(of, 0..of.table.columns.len(), &row, run)?;
+        if !is_newer {
+            return Ok(Some(true));
+        }
+        // An error is left for the row's turn.
+        Ok(recheck(&self.lock.recheck, &self.lock.redo, &[of.key()], run, host).await.ok())
     }
 
     /// A worker that tries one row in each round trip may never catch up with the head of a busy

@@ -21,6 +21,10 @@ const MAX_MEMOIZED_BYTES: usize = 128;
 pub struct SubqueryRun<'p> {
     subquery: &'p Subquery,
     is_membership: bool,
+    /// For IN, ANY or ALL: see [`Subquery::stops_early`].
+    stops_early: bool,
+    /// Whether such a one may have more rows than are in `values`. `None` before it has begun.
+    has_more: Option<bool>,
     cursor: Cursor<'p>,
     /// The rows so far of one that gives a value. For a set, just the last row.
     values: Vec<Value>,
@@ -62,6 +66,7 @@ impl<'p> Run<'p> {
         has_waited: bool,
     ) -> Step<Value> {
         self.with_subquery(id, |state, run| match &state.subquery.form {
+            _ if state.stops_early => state.decide(arguments, run, host, has_waited),
             SubqueryForm::In => state.rows(run, host, has_waited)?.contains(&arguments[0]),
             SubqueryForm::Quantified { operands, test, all } => {
                 state.quantifying.take_if(|_| !has_waited);
@@ -106,6 +111,8 @@ impl<'p> SubqueryRun<'p> {
         Box::new(SubqueryRun {
             subquery,
             is_membership: subquery.is_membership(),
+            stops_early: subquery.stops_early(),
+            has_more: None,
             cursor: Cursor::new(&subquery.node),
             values: Vec::new(),
             memory: run.reservation(),
@@ -128,7 +135,7 @@ impl<'p> SubqueryRun<'p> {
         self.cursor.close();
         recycle(&mut self.values);
         self.memory.release();
-        self.gathering = None;
+        (self.gathering, self.has_more) = (None, None);
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -217,6 +224,53 @@ impl<'p> SubqueryRun<'p> {
         match &self.result {
             Some(Outcome::Rows(rows)) => Ok(rows),
             _ => unreachable!("they have been gathered"),
+        }
+    }
+
+    /// IN, ANY or ALL, with no row read after the one that decides. A later call goes on from there.
+    fn decide(
+        &mut self,
+        arguments: &[Value],
+        run: &mut Run<'p>,
+        host: &dyn Host,
+        has_waited: bool,
+    ) -> Step<Value> {
+        let Subquery { form, outputs, correlated, .. } = self.subquery;
+        if !has_waited {
+            self.quantifying = None;
+            if *correlated || self.has_more.is_none() {
+                self.end_pass();
+                self.cursor.open(run);
+                self.has_more = Some(true);
+            }
+        }
+        let all = matches!(form, SubqueryForm::Quantified { all: true, .. });
+        let (next, is_unknown) = self.quantifying.get_or_insert((0, false));
+        loop {
+            if *next == self.values.len() {
+                if self.has_more == Some(false) || !self.cursor.next(run, host)? {
+                    self.has_more = Some(false);
+                    return Ok(if *is_unknown { Value::Null } else { Value::Bool(all) });
+                }
+                self.values.extend(run.read(outputs));
+                self.memory.add_values(&self.values[*next..])?;
+            }
+            let row = &self.values[*next..][..outputs.len()];
+            let verdict = match form {
+                SubqueryForm::Quantified { operands, test, .. } => {
+                    run.write(operands, arguments);
+                    run.write(outputs, row);
+                    run.inputs(host).value(test)?
+                }
+                _ if arguments[0].is_null() || row[0].is_null() => Value::Null,
+                _ => Value::Bool(arguments[0] == row[0]),
+            };
+            match verdict {
+                Value::Bool(truth) if truth != all => return Ok(verdict),
+                _ => *is_unknown |= verdict.is_null(),
+            }
+            *next += outputs.len();
+            run.breathe()?;
         }
     }
 

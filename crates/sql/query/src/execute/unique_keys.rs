@@ -10,7 +10,7 @@ use tidepool_types::{Result, Value};
 use super::lock::load;
 use super::run::Run;
 use crate::expr::Expr;
-use crate::node::{Action, Conflict, ConflictUpdate, Modify};
+use crate::node::{Action, Conflict, ConflictUpdate, Kind, Modify, Program};
 use crate::write::Turns;
 use crate::{Host, TableLayout};
 
@@ -21,10 +21,19 @@ fn is_foreseeable(modify: &Modify, run: &Run<'_>) -> bool {
     let is_routed =
         |it: u16| modify.layout.partitions.as_ref().is_some_and(|all| all.depend_on(it));
     tidepool_base::Shortcut::LocksInTurn.is_on()
-        && !run.program.calls_functions
+        && !may_wait_between_rows(run.program)
         && modify.policies.is_empty()
         && modify.layouts().all(TableLayout::has_known_turns)
         && !modify.assigned().into_iter().any(is_routed)
+}
+
+fn may_wait_between_rows(program: &Program) -> bool {
+    let mut may_wait = program.calls_functions;
+    program.for_each(&mut |node| node.kind.each_expr(&mut |it| may_wait |= it.observes_effects()));
+    for subquery in program.subqueries.iter().filter(|it| it.correlated) {
+        subquery.node.for_each(&mut |node| may_wait |= matches!(node.kind, Kind::Lock(_)));
+    }
+    may_wait
 }
 
 /// The row in the table's slots as the assignments will leave it, as far as its keys go.
@@ -51,31 +60,21 @@ pub fn changes_keys(modify: &Modify, run: &Run<'_>) -> bool {
         && is_foreseeable(modify, run)
 }
 
-/// Adds the turn of the locked row at `at`, whose joined rows are in the slots. Says whether it could.
+/// Adds to the last turn the update of the locked row at `at`, which is in the slots. Says whether it could.
 pub async fn add_update(
     turns: &mut Turns,
     modify: &Modify,
     at: &RowKey,
-    run: &mut Run<'_>,
+    run: &Run<'_>,
     host: &mut dyn Host,
-) -> Result<bool> {
+) -> bool {
     let (of, transaction) = (&modify.of, host.transaction().clone());
     let holder = run.holder(of).id;
     let layout = modify.layout.leaves.get(&holder).unwrap_or(&modify.layout);
-    // A row that has changed may no longer match.
-    let is_as_read = run.view().newer_version(at).is_none()
-        && !transaction.has_written_since(at, run.view().step());
-    let Some(row) =
-        transaction.locked_row(at).flatten().filter(|_| is_as_read && layout.table.id == holder)
-    else {
-        return Ok(false);
-    };
-    load(of, 0..of.table.columns.len(), &row, run)?;
-    let Some(new) = assigned(modify, layout, modify.action.assignments(), run, host) else {
-        return Ok(false);
-    };
+    let new = assigned(modify, layout, modify.action.assignments(), run, host);
+    let Some(new) = new.filter(|_| layout.table.id == holder) else { return false };
     transaction.rely_on_locks(std::slice::from_ref(at), LockMode::NoKeyUpdate);
-    Ok(turns.add_change(host, layout, (at, &run.slots[of.columns()]), Some(&new)).await)
+    turns.add_change(host, layout, (at, &run.slots[of.columns()]), Some(&new)).await
 }
 
 /// What is known of the next rows of an upsert.
@@ -89,8 +88,12 @@ pub struct Upserts {
 
 impl Upserts {
     pub fn suits(modify: &Modify, run: &Run<'_>, host: &dyn Host) -> bool {
-        modify.layout.table.partitioning.is_none()
-            && modify.layout.table.indexes.iter().any(|it| it.unique) | !updates(modify)
+        let (layout, update) = (&*modify.layout, update_of(modify));
+        // Only an update that is sure to be made can have its keys locked ahead.
+        let is_unsure = |it: &ConflictUpdate| !it.condition.is_empty() || !it.shared.is_empty();
+        layout.table.partitioning.is_none()
+            && (update.is_none() || layout.table.indexes.iter().any(|it| it.unique))
+            && !update.is_some_and(|it| sets_keys(layout, it) && is_unsure(it))
             && host.transaction().isolation() == Isolation::ReadCommitted
             && !run.program.ctes.iter().any(|cte| cte.writes)
             && is_foreseeable(modify, run)
@@ -113,6 +116,7 @@ impl Upserts {
         host: &mut dyn Host,
     ) -> Result<()> {
         let (layout, transaction) = (&*modify.layout, host.transaction().clone());
+        transaction.spill_if_due().await?;
         // After a setback it looks less far, or a statement that often has one would mostly lock in vain.
         let most = self.last_served.map_or(usize::MAX, |it| 2 * it + LEAST_UPSERTS_AHEAD);
         let unique = layout.table.indexes.iter().enumerate().filter(|it| it.1.unique);
@@ -181,17 +185,13 @@ impl Upserts {
     }
 }
 
-fn updates(modify: &Modify) -> bool {
-    matches!(
-        &modify.action,
-        Action::Insert { conflict: Some(Conflict { update: Some(_), .. }), .. }
-    )
+fn update_of(modify: &Modify) -> Option<&ConflictUpdate> {
+    let Action::Insert { conflict: Some(conflict), .. } = &modify.action else { return None };
+    conflict.update.as_ref()
 }
 
 fn sets_keys(layout: &TableLayout, update: &ConflictUpdate) -> bool {
-    update.condition.is_empty()
-        && update.shared.is_empty()
-        && update.assignments.iter().any(|it| layout.is_in_unique_key(it.0))
+    update.assignments.iter().any(|it| layout.is_in_unique_key(it.0))
 }
 
 /// For proposed rows, each with the locked row that it conflicts with. Returns how many have their locks.
@@ -213,12 +213,11 @@ async fn lock_for_updates<'r>(
         let Some(row) = transaction.locked_row(&at).flatten() else { break };
         load(of, 0..of.table.columns.len(), &row, run)?;
         run.slots[update.excluded.columns()].clone_from_slice(proposed);
-        match assigned(modify, layout, &update.assignments, run, host) {
-            Some(new)
-                if turns
-                    .add_change(host, layout, (&at, &run.slots[of.columns()]), Some(&new))
-                    .await => {}
-            _ => break,
+        let Some(new) = assigned(modify, layout, &update.assignments, run, host) else { break };
+        turns.push(Vec::new());
+        if !turns.add_change(host, layout, (&at, &run.slots[of.columns()]), Some(&new)).await {
+            turns.pop();
+            break;
         }
     }
     turns.lock(&transaction).await

@@ -317,6 +317,15 @@ impl Subquery {
                 .into_iter()
                 .eq(operands.iter().zip(&self.outputs).map(equal))
     }
+
+    /// Whether it is of IN, ANY or ALL, and must lock no row after the one that decides. PostgreSQL reads on only if it can hash the rows.
+    pub fn stops_early(&self) -> bool {
+        let mut locks = false;
+        self.node.for_each(&mut |node| locks |= matches!(node.kind, Kind::Lock(_)));
+        locks
+            && matches!(self.form, SubqueryForm::In | SubqueryForm::Quantified { .. })
+            && (self.correlated || !self.is_membership())
+    }
 }
 
 impl Node {

@@ -295,7 +295,7 @@ impl Agenda {
                 Step::Action(action) => {
                     Box::pin(self.check_due(host, checks_due)).await?;
                     if let Some(most) = cascades.broods.actions_due(&action) {
-                        let actions = self.actions_from(&action, most);
+                        let actions = self.actions_from(&action, most, steps_until_handover);
                         Box::pin(cascades.broods.look_ahead(host, actions)).await?;
                     }
                     Box::pin(cascades.act(host, self, action)).await?;
@@ -326,10 +326,19 @@ impl Agenda {
         self.check_all(host).await
     }
 
-    /// The first, and those that follow it in the queue.
-    fn actions_from(&self, first: &Action, most: usize) -> Vec<Action> {
+    /// The first, and those among the next `steps` that follow it with no trigger or check between, since that could wait.
+    fn actions_from(&self, first: &Action, most: usize, steps: usize) -> Vec<Action> {
         let state = self.0.borrow();
-        let later = state.steps.iter().take(8 * most).filter_map(|(step, _)| match step {
+        let next = state.steps.iter().take(steps.min(8 * most));
+        let unbroken = next.take_while(|(step, checks_due)| match step {
+            Step::Action(_) => state.checks.have_passed_through(*checks_due),
+            Step::RowTrigger(..) => false,
+            Step::StatementTriggers { batch, round, assigned } => {
+                let batch = &state.batches[*batch];
+                *round != batch.round || !batch.layout.may_fire_for(batch.event, assigned)
+            }
+        });
+        let later = unbroken.filter_map(|(step, _)| match step {
             Step::Action(action) => Some(action),
             _ => None,
         });

@@ -20,8 +20,8 @@ const MOST_ACTIONS: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Broods {
-    /// Of the child of each key that has acted, and whose tables have thus been entered.
-    layouts: BTreeMap<ObjectId, Arc<TableLayout>>,
+    /// Of the children whose locks can be told ahead, by key and by whether it deletes. Each has been acted on, and thus entered.
+    layouts: BTreeMap<(ObjectId, bool), Arc<TableLayout>>,
     survey: Option<Survey>,
     /// For each of the next actions, its children if they are known.
     upcoming: VecDeque<Option<Vec<Key>>>,
@@ -30,8 +30,17 @@ pub(super) struct Broods {
 }
 
 impl Broods {
-    pub fn note_layout(&mut self, key: ObjectId, layout: &Arc<TableLayout>) {
-        self.layouts.insert(key, layout.clone());
+    /// For an action that writes through the table of `named`.
+    pub fn note_writer(&mut self, action: &Action, link: &Link, named: &Arc<TableLayout>) {
+        let layout = named.leaves.get(&link.child.id).unwrap_or(named);
+        let is_routed = |&at: &u16| named.partitions.as_ref().is_some_and(|it| it.depend_on(at));
+        let is_foreseeable = layout.has_known_turns()
+            && !named.table.triggers.iter().any(|it| it.before)
+            && (action.deletes() || !link.key().columns.iter().any(is_routed));
+        match is_foreseeable {
+            true => self.layouts.insert(purpose_of(action), layout.clone()),
+            false => self.layouts.remove(&purpose_of(action)),
+        };
     }
 
     pub fn survey(&self) -> Option<&Survey> {
@@ -51,8 +60,7 @@ impl Broods {
     }
 
     fn may_foresee(&self, action: &Action) -> bool {
-        self.layouts.get(&action.orphaned.key).is_some_and(|it| it.has_known_turns())
-            && !action.sets_defaults()
+        self.layouts.contains_key(&purpose_of(action)) && !action.sets_defaults()
     }
 
     pub async fn look_ahead(
@@ -69,6 +77,7 @@ impl Broods {
         for (place, Action { orphaned, .. }) in actions.iter().enumerate() {
             places.entry((orphaned.key, orphaned.child)).or_default().push(place);
         }
+        transaction.spill_if_due().await?;
         let survey = self.survey.insert(Survey::begin(&transaction));
         let (mut links, mut broods) = (BTreeMap::new(), vec![None; actions.len()]);
         for ((key, child), places) in places {
@@ -79,20 +88,29 @@ impl Broods {
             let references =
                 Vec::from_iter(places.iter().map(|&at| &actions[at].orphaned.reference[..]));
             for (at, keys) in places.into_iter().zip(link.survey(survey, &references).await?) {
-                broods[at] = keys.filter(|_| Arc::ptr_eq(&self.layouts[&key].table, &link.child));
+                let layout = &self.layouts[&purpose_of(&actions[at])];
+                broods[at] = keys.filter(|_| Arc::ptr_eq(&layout.table, &link.child));
             }
             links.insert(key, link);
         }
-        let (mut turns, mut rows) = (Turns::default(), Vec::new());
+        let (mut turns, mut rows, mut updated) = (Turns::default(), Vec::new(), BTreeMap::new());
         for (action, keys) in actions.iter().zip(broods.iter().map_while(Option::as_ref)) {
-            let tree = links[&action.orphaned.key].child.tree;
-            let own = Vec::from_iter(keys.iter().map(|key| RowKey { tree, key: key.clone() }));
+            let link = &links[&action.orphaned.key];
+            let own = keys.iter().map(|key| RowKey { tree: link.child.tree, key: key.clone() });
+            let own = Vec::from_iter(own);
+            // Which keys a child has after one action shows only once it is written.
+            let changes_keys = self.changes_keys(action, link);
+            if own.iter().filter_map(|at| updated.get(at)).any(|&earlier| earlier || changes_keys) {
+                break;
+            } else if !action.deletes() {
+                updated.extend(own.iter().map(|at| (at.clone(), changes_keys)));
+            }
             turns.push(own.iter().map(|at| (at.clone(), action.mode())).collect());
             rows.push(own);
         }
-        self.last_served = turns.lock(&transaction).await?;
-        rows.truncate(self.last_served);
-        self.lock_unique_keys(host, actions.iter().zip(&rows), &links).await?;
+        rows.truncate(turns.lock(&transaction).await?);
+        self.last_served = self.lock_unique_keys(host, actions.iter().zip(&rows), &links).await?;
+        turns.keep_first(self.last_served, &transaction).await?;
         broods.truncate(self.last_served);
         // The action that it has stopped at goes the usual way, and so do a few more if it has stopped early.
         let count = (broods.len() + 1).max(2 * LEAST_ACTIONS).min(actions.len());
@@ -101,39 +119,60 @@ impl Broods {
         Ok(())
     }
 
-    /// Those of children that are locked.
+    fn changes_keys(&self, action: &Action, link: &Link) -> bool {
+        let layout = &self.layouts[&purpose_of(action)];
+        match action.deletes() {
+            true => link.child.indexes.iter().any(|it| it.unique),
+            false => link.key().columns.iter().any(|&it| layout.is_in_unique_key(it)),
+        }
+    }
+
+    /// Those of children that are locked. Returns how many of the actions are now sure not to wait.
     async fn lock_unique_keys(
         &self,
         host: &mut dyn Host,
         broods: impl Iterator<Item = (&Action, &Vec<RowKey>)>,
         links: &BTreeMap<ObjectId, Link>,
-    ) -> Result<()> {
-        let (transaction, mut turns) = (host.transaction().clone(), Turns::default());
-        for (action, rows) in broods {
-            let (link, layout) =
-                (&links[&action.orphaned.key], &self.layouts[&action.orphaned.key]);
-            let has_keys = match action.deletes() {
-                true => link.child.indexes.iter().any(|it| it.unique),
-                false => link.key().columns.iter().any(|&it| layout.is_in_unique_key(it)),
-            };
-            for at in rows.iter().filter(|_| has_keys) {
-                let row = transaction.locked_row(at).flatten();
-                let Some(old) = row
-                    .map(|it| link.matching(&it, &action.orphaned.reference))
-                    .transpose()?
-                    .flatten()
-                else {
-                    continue;
-                };
-                let Ok(new) =
-                    (!action.deletes()).then(|| action.followed(link, &old, host)).transpose()
-                else {
-                    continue;
-                };
-                transaction.rely_on_locks(std::slice::from_ref(at), action.mode());
-                turns.add_change(host, layout, (at, &old), new.as_deref()).await;
+    ) -> Result<usize> {
+        let mut turns = Turns::default();
+        'actions: for (action, rows) in broods {
+            // With the children's own locks, or a later turn that is given back could take one along.
+            turns.push(rows.iter().map(|at| (at.clone(), action.mode())).collect());
+            for at in rows {
+                if !self.add_child(&mut turns, host, (action, at), &links[&action.orphaned.key]).await? {
+                    turns.pop();
+                    break 'actions;
+                }
             }
         }
-        turns.lock(&transaction).await.map(drop)
+        turns.lock(host.transaction()).await
     }
+
+    /// Says whether it could tell the locks that the action takes for this child.
+    async fn add_child(
+        &self,
+        turns: &mut Turns,
+        host: &mut dyn Host,
+        (action, at): (&Action, &RowKey),
+        link: &Link,
+    ) -> Result<bool> {
+        // One that has changed may have moved to a key that is not locked.
+        if self.survey.as_ref().is_some_and(|it| it.is_outdated_at(at)) {
+            return Ok(false);
+        } else if !self.changes_keys(action, link) {
+            return Ok(true);
+        }
+        let row = host.transaction().locked_row(at).flatten();
+        let old = row.map(|it| link.matching(&it, &action.orphaned.reference)).transpose()?;
+        let Some(old) = old.flatten() else { return Ok(true) };
+        let Ok(new) = (!action.deletes()).then(|| action.followed(link, &old, host)).transpose()
+        else {
+            return Ok(false);
+        };
+        Ok(turns.add_change(host, &self.layouts[&purpose_of(action)], (at, &old), new.as_deref()).await)
+    }
+}
+
+fn purpose_of(action: &Action) -> (ObjectId, bool) {
+    (action.orphaned.key, action.deletes())
 }

@@ -244,8 +244,7 @@ impl Cascades {
         if writer.named.calls_stable() {
             view.snapshot().await?;
         }
-        let layout = writer.named.leaves.get(&link.child.id).unwrap_or(&writer.named);
-        self.broods.note_layout(orphaned.key, layout);
+        self.broods.note_writer(&action, &link, &writer.named);
         let mut children = match brood.zip(self.broods.survey()) {
             Some((keys, survey)) => link.children_among(survey, keys, &orphaned.reference),
             None => link.children(&transaction, &orphaned.reference),

@@ -67,7 +67,7 @@ impl Turns {
         self.locks.push(locks);
     }
 
-    /// Adds the turn of a write, and says whether it could. Without `new` the row is deleted.
+    /// Adds a write to the last turn, and says whether it could. Without `new` the row is deleted.
     pub async fn add_change(
         &mut self,
         host: &mut dyn Host,
@@ -81,12 +81,13 @@ impl Turns {
             None => Some(vec![None; before.len()]),
         };
         let Some(after) = after else { return false };
-        let (is_moving, mut locks) = (before[0] != after[0], Vec::new());
+        let (is_moving, turn) = (before[0] != after[0], self.locks.len() - 1);
+        let locks = &mut self.locks[turn];
         if before != after {
             locks.push((at.clone(), LockMode::Delete));
         }
         if is_moving && new.is_some() && before.len() > 1 {
-            self.moves.push((self.locks.len(), at.clone()));
+            self.moves.push((turn, at.clone()));
         }
         // Each entry names its row's key.
         for (old, new) in before.into_iter().zip(after).filter(|it| is_moving || it.0 != it.1) {
@@ -96,18 +97,27 @@ impl Turns {
             locks.extend(old.map(|it| (it, LockMode::Delete)));
             locks.extend(new.map(|it| (it, LockMode::NoKeyUpdate)));
         }
-        self.locks.push(locks);
         true
     }
 
+    /// Drops the last turn, whose locks can't all be told.
+    pub fn pop(&mut self) {
+        self.locks.pop();
+    }
+
+    /// Gives back the locks of all but the first turns.
+    pub async fn keep_first(&self, count: usize, transaction: &Transaction) -> Result<()> {
+        let (kept, later) = self.locks.split_at(count);
+        Ok(transaction.unlock_all_but(kept, later.iter().flatten().map(|it| &it.0)).await?)
+    }
+
     /// See [`Transaction::lock_in_turn`].
-    pub async fn lock(mut self, transaction: &Transaction) -> Result<usize> {
+    pub async fn lock(&self, transaction: &Transaction) -> Result<usize> {
         let served = transaction.lock_in_turn(&self.locks).await?;
-        self.moves.retain(|it| it.0 < served);
-        if !self.moves.is_empty() {
-            transaction
-                .prepare_moves(&Vec::from_iter(self.moves.into_iter().map(|it| it.1)))
-                .await?;
+        let moves = self.moves.iter().filter(|it| it.0 < served);
+        let moving = Vec::from_iter(moves.map(|it| it.1.clone()));
+        if !moving.is_empty() {
+            transaction.prepare_moves(&moving).await?;
         }
         Ok(served)
     }
