@@ -91,3 +91,13 @@ Nothing here gave a wrong answer, so the three switches are on. All runs had two
 
 With about 70 readers, each at its own snapshot, a leaf whose rows all change runs out of its 512 KiB of old versions. Raising that only moves the edge, and makes each image
 of the page dearer. It wants old versions kept as differences, or apart from the page.
+
+A budget of 4 MiB was tried, and dropped. Nine clients updated single rows of a table of 400, beside readers that each saw other versions of all rows. These are single runs of a build with assertions.
+
+| Readers | Failed, with 512 KiB; with 4 MiB | Nodes' µs for a commit | Stores' bytes for a commit |
+|---|---|---|---|
+| 0 | 0; 0 | 262; 238 | 206; 199 |
+| 120 | 64; 0 | 243; 231 | 224; 244 |
+| 500 | 444; 40 | 245; 615 | 232; 4,820 |
+
+The last run also took 16 s for 3, so it saw more checkpoints. The limit is there to keep readers from doing that to payments.

@@ -42,7 +42,7 @@ One that had passed in place of 23503 did not recur, and is taken to have had th
 
 | Fault | Remedy | Price |
 |---|---|---|
-| Later children held while a trigger waits | It locks ahead only as far as the next trigger, or the next check that is still to be made | Beside a parent's row trigger, each action takes its own locks |
+| Later children held while a trigger waits | It locks ahead only as far as the next trigger, or the next check that is still to be made | Beside a parent's row trigger, children are found together, but each action takes its own locks |
 | The same while an action waits for a key | An action's children and their keys are one turn. What lies beyond the last whole turn is given back | None |
 | The stronger lock of a later turn | A row goes back to the strongest mode that a served turn names | None |
 | DO NOTHING's skipped rows stay locked | It was the spill. A transaction now spills before it looks ahead, and `lock_in_turn` never does | None |

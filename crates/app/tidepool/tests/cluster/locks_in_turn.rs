@@ -42,7 +42,9 @@ fn round_trips(plan: &[String]) -> u32 {
 }
 
 fn await_a_waiter(watcher: &mut RawClient) {
-    eventually("it waits", || value(watcher, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1");
+    eventually("it waits", || {
+        value(watcher, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1"
+    });
 }
 
 /// Each case is what comes first, and a statement.
@@ -86,6 +88,30 @@ fn changes_of_keys_and_upserts_take_few_round_trips() {
 }
 
 #[test]
+fn upserts_into_partitions_take_few_round_trips() {
+    let partitioned = "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, tag text, n int, UNIQUE (tag, id)) PARTITION BY HASH (id);
+        CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1); CREATE UNIQUE INDEX ON t1 (tag);
+        INSERT INTO t SELECT id, 'k' || id, id % 10 FROM generate_series(1, 1000) id";
+    let statements = [
+        "DO NOTHING",
+        "(id) DO NOTHING",
+        "(id) DO UPDATE SET n = -t.n",
+        "(tag, id) DO UPDATE SET n = -1 WHERE t.n > 3",
+    ]
+    .map(upsert);
+    compare(&Vec::from_iter(statements.iter().map(|it| (partitioned, &it[..]))), true);
+    let twice = "INSERT INTO t SELECT 900 + g % 300, 'k' || 950 + g % 170, g FROM generate_series(1, 600) g ON CONFLICT";
+    compare(
+        &[
+            (partitioned, &format!("{twice} DO NOTHING")),
+            (partitioned, &format!("{twice} (id) DO NOTHING")),
+        ],
+        false,
+    );
+}
+
+#[test]
 fn cascades_take_few_round_trips() {
     let deleting = "DELETE FROM t WHERE n > 0";
     let cases = [
@@ -94,6 +120,14 @@ fn cascades_take_few_round_trips() {
         (&referring("ON DELETE SET NULL"), deleting),
         ("ALTER TABLE c ADD FOREIGN KEY (parent) REFERENCES t ON DELETE SET NULL", deleting),
         (&referring("ON UPDATE CASCADE"), "UPDATE t SET id = -id"),
+        (
+            &referring(
+                "ON DELETE CASCADE; DELETE FROM c WHERE parent > 20;
+                 CREATE OR REPLACE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+                 CREATE TRIGGER idle AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION idle()",
+            ),
+            deleting,
+        ),
     ];
     compare(&cases, true);
 }
@@ -117,9 +151,18 @@ fn rows_of_one_batch_that_meet_come_out_as_on_postgres() {
         (&keyed, "UPDATE t SET id = -id"),
         (&keyed, "UPDATE t SET id = id - 1"),
         (&adopting, "DELETE FROM t WHERE id < 900"),
-        ("", "UPDATE t SET n = (n IN (SELECT nullif(other, 3) FROM c WHERE c.id <= t.id % 9 ORDER BY id FOR SHARE))::int WHERE id < 60"),
-        ("", "UPDATE t SET n = (nullif(id, 7) < ANY (SELECT other FROM c WHERE id BETWEEN -1 AND 30 ORDER BY id FOR SHARE))::int"),
-        ("", "UPDATE t SET n = ((id, n) <> ALL (SELECT parent, other % 10 FROM c WHERE id BETWEEN t.id - 3 AND t.id % 20 FOR SHARE))::int"),
+        (
+            "",
+            "UPDATE t SET n = (n IN (SELECT nullif(other, 3) FROM c WHERE c.id <= t.id % 9 ORDER BY id FOR SHARE))::int WHERE id < 60",
+        ),
+        (
+            "",
+            "UPDATE t SET n = (nullif(id, 7) < ANY (SELECT other FROM c WHERE id BETWEEN -1 AND 30 ORDER BY id FOR SHARE))::int",
+        ),
+        (
+            "",
+            "UPDATE t SET n = ((id, n) <> ALL (SELECT parent, other % 10 FROM c WHERE id BETWEEN t.id - 3 AND t.id % 20 FOR SHARE))::int",
+        ),
         ("", "UPDATE t SET tag = 'k' || id + 1"),
         ("", "UPDATE t SET tag = 'x' || id % 990"),
         ("", "UPDATE t SET id = id + 1000 + 0 / (id - 700)"),
@@ -191,7 +234,11 @@ fn a_change_of_keys_takes_few_round_trips_after_a_wait() {
     run(&mut batch, "SET max_parallel_workers_per_gather = 0");
     for (held, end, changed) in [
         ("UPDATE t SET n = n + 1", "COMMIT", "900"),
-        ("UPDATE t SET tag = tag || 'y' WHERE id % 3 = 0; DELETE FROM t WHERE id % 50 = 0", "COMMIT", "980"),
+        (
+            "UPDATE t SET tag = tag || 'y' WHERE id % 3 = 0; DELETE FROM t WHERE id % 50 = 0",
+            "COMMIT",
+            "980",
+        ),
         ("INSERT INTO t VALUES (0, 'k2x')", "ROLLBACK", "1000"),
     ] {
         run(&mut holder, &format!("DROP TABLE IF EXISTS t, news; {TABLES}"));
@@ -214,7 +261,8 @@ fn a_cascade_that_waits_holds_no_more_than_postgres_would() {
            'BEGIN PERFORM pg_advisory_xact_lock(old.id); RETURN NULL; END';
          CREATE TRIGGER gate AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION gate()",
     );
-    let keyed = referring("ON UPDATE CASCADE, DROP CONSTRAINT c_pkey, ADD PRIMARY KEY (parent, id)");
+    let keyed =
+        referring("ON UPDATE CASCADE, DROP CONSTRAINT c_pkey, ADD PRIMARY KEY (parent, id)");
     let twice = referring(
         "ON DELETE CASCADE, ADD FOREIGN KEY (other) REFERENCES t ON DELETE SET NULL;
          CREATE INDEX ON c (other); TRUNCATE c; INSERT INTO c VALUES (1, 25, 20), (2, 23, NULL)",
@@ -222,7 +270,12 @@ fn a_cascade_that_waits_holds_no_more_than_postgres_would() {
     let later = "SELECT FROM c WHERE parent > 23 FOR UPDATE NOWAIT";
     for (first, held, statement, later) in [
         (waiting, "SELECT pg_advisory_xact_lock(23)", "DELETE FROM t WHERE id > 9", later),
-        (keyed, "SELECT FROM c WHERE parent = 23 FOR KEY SHARE", "UPDATE t SET id = -id WHERE id > 9", later),
+        (
+            keyed,
+            "SELECT FROM c WHERE parent = 23 FOR KEY SHARE",
+            "UPDATE t SET id = -id WHERE id > 9",
+            later,
+        ),
         (
             twice,
             "SELECT FROM c WHERE id = 2 FOR UPDATE",
@@ -230,7 +283,10 @@ fn a_cascade_that_waits_holds_no_more_than_postgres_would() {
             "SELECT FROM c WHERE id = 1 FOR KEY SHARE NOWAIT",
         ),
     ] {
-        run(&mut holder, &format!("DROP TABLE IF EXISTS c, t, news; {TABLES}; {CHILDREN}; {first}"));
+        run(
+            &mut holder,
+            &format!("DROP TABLE IF EXISTS c, t, news; {TABLES}; {CHILDREN}; {first}"),
+        );
         run(&mut holder, &format!("BEGIN; {held}"));
         batch.query(&format!("BEGIN; {statement}; ROLLBACK")).send();
         await_a_waiter(&mut watcher);
@@ -243,12 +299,18 @@ fn a_cascade_that_waits_holds_no_more_than_postgres_would() {
 fn rows_that_do_nothing_skips_stay_free_though_it_spills() {
     let cluster = start();
     let [mut loader, mut other, _] = clients(&cluster);
-    run(&mut loader, "CREATE TABLE t (id int PRIMARY KEY, tag text UNIQUE);
-        INSERT INTO t SELECT id, 'k' || id FROM generate_series(2, 8000, 2) id");
+    run(
+        &mut loader,
+        "CREATE TABLE t (id int PRIMARY KEY, tag text UNIQUE);
+        INSERT INTO t SELECT id, 'k' || id FROM generate_series(2, 8000, 2) id",
+    );
     for memory in ["64kB", "1MB"] {
         run(&mut loader, &format!("BEGIN; SET LOCAL tidepool.transaction_memory = '{memory}';
             INSERT INTO t SELECT id, 'k' || id FROM generate_series(1, 8000) id ON CONFLICT DO NOTHING"));
-        run(&mut other, "BEGIN; SET LOCAL lock_timeout = '10s'; SELECT FROM t FOR UPDATE NOWAIT; DELETE FROM t; ROLLBACK");
+        run(
+            &mut other,
+            "BEGIN; SET LOCAL lock_timeout = '10s'; SELECT FROM t FOR UPDATE NOWAIT; DELETE FROM t; ROLLBACK",
+        );
         run(&mut loader, "ROLLBACK");
     }
 }

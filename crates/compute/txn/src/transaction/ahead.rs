@@ -19,7 +19,7 @@ const GROWTH_OF_LOCKS_AHEAD: usize = 8;
 #[derive(Clone, Copy)]
 pub struct WriteMark {
     step: Step,
-    batches: usize,
+    spilled: Option<(usize, usize)>,
 }
 
 /// How many of each tree's rows one request may lock ahead.
@@ -121,7 +121,12 @@ impl Transaction {
 
     /// For [`Self::may_have_put_since`].
     pub fn mark_writes(&self) -> WriteMark {
-        WriteMark { step: self.next_step(), batches: self.count_batches() }
+        WriteMark { step: self.next_step(), spilled: self.measure_spilled() }
+    }
+
+    /// Its own batches, and the bytes of those and of its workers'.
+    fn measure_spilled(&self) -> Option<(usize, usize)> {
+        self.state().spill.as_ref().map(|it| (it.count_batches(), it.written_bytes()))
     }
 
     pub(super) fn count_batches(&self) -> usize {
@@ -140,7 +145,7 @@ impl Transaction {
             Some((_, Change::Put(row))) => is_such(row),
             other => matches!(other, Some((_, Change::Edit(_)))),
         };
-        self.count_batches() != mark.batches || self.state().buffer.range(tree, range).any(is_put)
+        self.measure_spilled() != mark.spilled || self.state().buffer.range(tree, range).any(is_put)
     }
 
     /// [`Self::lock_ahead`] for keys to be inserted, except that it may give up if one is taken.
@@ -168,7 +173,12 @@ impl Transaction {
 
     /// Locks the rows a run at a time, each as long as the width of the last allows, until they are as
     /// much as it may keep.
-    async fn lock_in_runs(&self, mut rows: &[RowKey], mode: LockMode, wait: WaitPolicy) -> Result<()> {
+    async fn lock_in_runs(
+        &self,
+        mut rows: &[RowKey],
+        mode: LockMode,
+        wait: WaitPolicy,
+    ) -> Result<()> {
         let (tree, mut fresh, mut bytes) = (rows[0].tree, Vec::new(), 0);
         while !rows.is_empty() && bytes < MAX_BYTES_LOCKED_AHEAD {
             let (pace, seen) = (self.state().locking_paces.of(tree), fresh.len());

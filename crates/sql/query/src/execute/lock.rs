@@ -183,7 +183,9 @@ impl<'p> LockRows<'p> {
             self.next_keys = (if may_change_keys { 0 } else { usize::MAX }, usize::MAX);
         }
         while self.position < self.saved.len() {
-            if self.position == self.next_keys.0 && self.saved.len() - self.position >= ROWS_BEFORE_RUNS {
+            if self.position == self.next_keys.0
+                && self.saved.len() - self.position >= ROWS_BEFORE_RUNS
+            {
                 Box::pin(self.lock_changing_keys(run, host)).await?;
             }
             if self.peeks() && self.free.is_empty() {
@@ -257,7 +259,9 @@ impl<'p> LockRows<'p> {
         for position in (self.position..self.saved.len()).take(self.next_keys.1) {
             turns.push(Vec::new());
             let is_known = match self.foresee(position, run, host).await? {
-                Some(true) => add_update(&mut turns, modify, &self.keys[0][position], run, host).await,
+                Some(true) => {
+                    add_update(&mut turns, modify, &self.keys[0][position], run, host).await
+                }
                 other => other.is_some(),
             };
             if !is_known {

@@ -211,7 +211,14 @@ impl<'p> Writing<'p> {
                         .chunks(self.row.len())
                         .take(self.ready_until)
                         .skip(self.pending.start);
-                    Box::pin(upserts.look_ahead((self.modify, conflict), rows, run, host)).await?;
+                    Box::pin(upserts.look_ahead(
+                        (self.modify, conflict),
+                        &mut self.writer,
+                        rows,
+                        run,
+                        host,
+                    ))
+                    .await?;
                 }
                 let made = &mut self.ahead[self.pending.start * self.row.len()..][..self.row.len()];
                 self.row.swap_with_slice(made);

@@ -1,6 +1,7 @@
 //! Taking the unique keys of many rows at once, for an UPDATE that changes them and for an upsert. See `write/turns.rs`.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use tidepool_base::Key;
 use tidepool_catalog::Index;
@@ -12,7 +13,7 @@ use super::run::Run;
 use crate::expr::Expr;
 use crate::node::{Action, Conflict, ConflictUpdate, Kind, Modify, Program};
 use crate::write::Turns;
-use crate::{Host, TableLayout};
+use crate::{Host, TableLayout, TableWriter};
 
 const LEAST_UPSERTS_AHEAD: usize = 4;
 
@@ -88,12 +89,14 @@ pub struct Upserts {
 
 impl Upserts {
     pub fn suits(modify: &Modify, run: &Run<'_>, host: &dyn Host) -> bool {
-        let (layout, update) = (&*modify.layout, update_of(modify));
+        let (is_routed, update) = (modify.layout.table.partitioning.is_some(), update_of(modify));
         // Only an update that is sure to be made can have its keys locked ahead.
-        let is_unsure = |it: &ConflictUpdate| !it.condition.is_empty() || !it.shared.is_empty();
-        layout.table.partitioning.is_none()
-            && (update.is_none() || layout.table.indexes.iter().any(|it| it.unique))
-            && !update.is_some_and(|it| sets_keys(layout, it) && is_unsure(it))
+        let is_unsure =
+            |it: &ConflictUpdate| is_routed || !it.condition.is_empty() || !it.shared.is_empty();
+        let has_unique_index = |it: &TableLayout| it.table.indexes.iter().any(|it| it.unique);
+        (update.is_none() || modify.layouts().any(has_unique_index))
+            && !update
+                .is_some_and(|it| is_unsure(it) && modify.layouts().any(|of| sets_keys(of, it)))
             && host.transaction().isolation() == Isolation::ReadCommitted
             && !run.program.ctes.iter().any(|cte| cte.writes)
             && is_foreseeable(modify, run)
@@ -111,45 +114,57 @@ impl Upserts {
     pub async fn look_ahead<'r>(
         &mut self,
         (modify, conflict): (&Modify, &Conflict),
+        writer: &mut TableWriter,
         rows: impl Iterator<Item = &'r [Value]>,
         run: &mut Run<'_>,
         host: &mut dyn Host,
     ) -> Result<()> {
-        let (layout, transaction) = (&*modify.layout, host.transaction().clone());
+        let transaction = host.transaction().clone();
         transaction.spill_if_due().await?;
         // After a setback it looks less far, or a statement that often has one would mostly lock in vain.
         let most = self.last_served.map_or(usize::MAX, |it| 2 * it + LEAST_UPSERTS_AHEAD);
-        let unique = layout.table.indexes.iter().enumerate().filter(|it| it.1.unique);
-        let names = Vec::from_iter([None].into_iter().chain(unique.map(|it| Some(it.0))));
-        let places = Vec::from_iter(
-            conflict.arbiters.iter().map(|it| names.iter().position(|name| name == it)),
-        );
         let (mut proposals, mut tries, mut asked) = (Vec::new(), Turns::default(), 0);
         for row in rows.take(most).inspect(|_| asked += 1) {
-            let Some(keys) = layout.keys_of(host, row).await else { break };
-            let arbiters = Vec::from_iter(places.iter().filter_map(|&at| keys[at?].clone()));
+            // DDL may have changed a partition since the statement was bound.
+            let is_as_bound = |it: &Arc<TableLayout>| {
+                let bound = modify.layout.leaves.get(&it.table.id).unwrap_or(&modify.layout);
+                Arc::ptr_eq(&bound.table, &it.table)
+            };
+            let Some(layout) = writer.enter_ahead(host, row).await?.filter(is_as_bound) else {
+                break;
+            };
+            let (Some(keys), Ok(named)) =
+                (layout.keys_of(host, row).await, writer.arbiters_in(&layout, conflict))
+            else {
+                break;
+            };
+            let key_in = |index: &Option<usize>| {
+                let tree = index.map_or(layout.table.tree, |at| layout.table.indexes[at].tree);
+                keys.iter().flatten().find(|it| it.tree == tree).cloned()
+            };
+            let arbiters = Vec::from_iter(named.iter().filter_map(key_in));
             tries.push(arbiters.iter().map(|it| (it.clone(), LockMode::NoKeyUpdate)).collect());
-            proposals.push((row, keys, arbiters));
+            proposals.push((row, keys, arbiters, layout.table.tree));
         }
         let tried = Vec::from_iter(proposals.iter().flat_map(|it| it.2.iter().cloned()));
         proposals.truncate(tries.lock(&transaction).await?);
 
         let (mut inserted, mut conflicts, mut targets) =
             (BTreeSet::new(), Vec::new(), Turns::default());
-        for (_, keys, arbiters) in &proposals {
+        for (_, keys, arbiters, tree) in &proposals {
             // What comes of a key that the batch has twice shows only once the first is written.
             if arbiters.iter().any(|it| inserted.contains(it)) {
                 break;
             }
             let taken = arbiters.iter().find_map(|at| Some((at, transaction.locked_row(at)??)));
             let key = match taken {
-                Some((at, _)) if at.tree == layout.table.tree => Some(at.key.clone()),
+                Some((at, _)) if at.tree == *tree => Some(at.key.clone()),
                 Some((at, entry)) => Some(Index::table_key_of(&at.key, &entry)?.into()),
                 None => None,
             };
             let needed = match &key {
                 Some(_) if conflict.update.is_none() => Vec::new(),
-                Some(key) => vec![RowKey { tree: layout.table.tree, key: key.clone() }],
+                Some(key) => vec![RowKey { tree: *tree, key: key.clone() }],
                 None => {
                     inserted.extend(keys.iter().flatten());
                     match transaction.assumes_new_keys_free() {
@@ -164,7 +179,7 @@ impl Upserts {
         let mut needed = targets.keys();
         conflicts.truncate(targets.lock(&transaction).await?);
 
-        if let Some(update) = conflict.update.as_ref().filter(|it| sets_keys(layout, it)) {
+        if let Some(update) = conflict.update.as_ref().filter(|it| sets_keys(&modify.layout, it)) {
             let rows = proposals.iter().map(|it| it.0).zip(&conflicts);
             let served = lock_for_updates(modify, update, rows, run, host).await?;
             conflicts.truncate(served);

@@ -90,8 +90,9 @@ pub(super) fn may_abandon_locking(program: &Program) -> bool {
         found
     };
     let mut subqueries = program.subqueries.iter();
-    let mut found =
-        subqueries.any(|it| matches!(it.form, SubqueryForm::Exists) && may_lock(&it.node) || it.stops_early());
+    let mut found = subqueries.any(|it| {
+        matches!(it.form, SubqueryForm::Exists) && may_lock(&it.node) || it.stops_early()
+    });
     program.for_each(&mut |node| {
         found |= match &node.kind {
             Kind::Limit { .. } => !is_lock(&node.inputs[0]) && may_lock(node),

@@ -326,11 +326,11 @@ impl Agenda {
         self.check_all(host).await
     }
 
-    /// The first, and those among the next `steps` that follow it with no trigger or check between, since that could wait.
-    fn actions_from(&self, first: &Action, most: usize, steps: usize) -> Vec<Action> {
+    /// The first, and those among the next `steps`. Also how many of them come before any trigger or check, which could wait.
+    fn actions_from(&self, first: &Action, most: usize, steps: usize) -> (Vec<Action>, usize) {
         let state = self.0.borrow();
         let next = state.steps.iter().take(steps.min(8 * most));
-        let unbroken = next.take_while(|(step, checks_due)| match step {
+        let unbroken = next.clone().take_while(|(step, checks_due)| match step {
             Step::Action(_) => state.checks.have_passed_through(*checks_due),
             Step::RowTrigger(..) => false,
             Step::StatementTriggers { batch, round, assigned } => {
@@ -338,11 +338,12 @@ impl Agenda {
                 *round != batch.round || !batch.layout.may_fire_for(batch.event, assigned)
             }
         });
-        let later = unbroken.filter_map(|(step, _)| match step {
+        let unbroken = 1 + unbroken.filter(|it| matches!(it.0, Step::Action(_))).count();
+        let later = next.filter_map(|(step, _)| match step {
             Step::Action(action) => Some(action),
             _ => None,
         });
-        [first].into_iter().chain(later).take(most).cloned().collect()
+        ([first].into_iter().chain(later).take(most).cloned().collect(), unbroken)
     }
 
     /// Those of up to so many of the next such calls.

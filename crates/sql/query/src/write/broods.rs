@@ -37,6 +37,9 @@ impl Broods {
         let is_foreseeable = layout.has_known_turns()
             && !named.table.triggers.iter().any(|it| it.before)
             && (action.deletes() || !link.key().columns.iter().any(is_routed));
+        let known = self.layouts.get(&purpose_of(action));
+        // A trigger may have rewritten the table.
+        self.survey.take_if(|_| known.is_some_and(|it| !Arc::ptr_eq(&it.table, &link.child)));
         match is_foreseeable {
             true => self.layouts.insert(purpose_of(action), layout.clone()),
             false => self.layouts.remove(&purpose_of(action)),
@@ -63,11 +66,16 @@ impl Broods {
         self.layouts.contains_key(&purpose_of(action)) && !action.sets_defaults()
     }
 
+    /// Nothing else can wait between the first `unbroken` actions. If those are few, it finds the children of all, and locks none.
     pub async fn look_ahead(
         &mut self,
         host: &mut dyn Host,
-        mut actions: Vec<Action>,
+        (mut actions, unbroken): (Vec<Action>, usize),
     ) -> Result<()> {
+        let may_lock = unbroken >= LEAST_ACTIONS;
+        if may_lock {
+            actions.truncate(unbroken);
+        }
         actions.truncate(actions.iter().take_while(|it| self.may_foresee(it)).count());
         if actions.len() < LEAST_ACTIONS {
             return Ok(());
@@ -92,6 +100,10 @@ impl Broods {
                 broods[at] = keys.filter(|_| Arc::ptr_eq(&layout.table, &link.child));
             }
             links.insert(key, link);
+        }
+        if !may_lock {
+            (self.last_served, self.upcoming) = (broods.iter().flatten().count(), broods.into());
+            return Ok(());
         }
         let (mut turns, mut rows, mut updated) = (Turns::default(), Vec::new(), BTreeMap::new());
         for (action, keys) in actions.iter().zip(broods.iter().map_while(Option::as_ref)) {
@@ -139,7 +151,10 @@ impl Broods {
             // With the children's own locks, or a later turn that is given back could take one along.
             turns.push(rows.iter().map(|at| (at.clone(), action.mode())).collect());
             for at in rows {
-                if !self.add_child(&mut turns, host, (action, at), &links[&action.orphaned.key]).await? {
+                if !self
+                    .add_child(&mut turns, host, (action, at), &links[&action.orphaned.key])
+                    .await?
+                {
                     turns.pop();
                     break 'actions;
                 }
@@ -169,7 +184,9 @@ impl Broods {
         else {
             return Ok(false);
         };
-        Ok(turns.add_change(host, &self.layouts[&purpose_of(action)], (at, &old), new.as_deref()).await)
+        Ok(turns
+            .add_change(host, &self.layouts[&purpose_of(action)], (at, &old), new.as_deref())
+            .await)
     }
 }
 

@@ -116,6 +116,21 @@ impl TableWriter {
         }
     }
 
+    /// Enters the table that a later row will be stored in. `None` if that can't be told before the row's turn.
+    pub(crate) async fn enter_ahead(
+        &mut self,
+        host: &mut dyn Host,
+        row: &[Value],
+    ) -> Result<Option<Arc<TableLayout>>> {
+        if !self.is_routing() {
+            return Ok(Some(self.named.clone()));
+        }
+        let Ok(layout) = Box::pin(self.routing.route(host, row)).await.cloned() else {
+            return Ok(None);
+        };
+        Ok(Box::pin(self.enter_partition(host, layout.table.id)).await?.then_some(layout))
+    }
+
     /// Comes before any write to a partition. DDL may have changed that until now, and then this binds
     /// all partitions again, and returns false.
     ///
@@ -144,16 +159,24 @@ impl TableWriter {
 
     /// ON CONFLICT's indexes, as the present partition has them.
     pub(crate) fn arbiters<'c>(&self, conflict: &'c Conflict) -> Result<Cow<'c, [Option<usize>]>> {
+        self.arbiters_in(&self.layout, conflict)
+    }
+
+    pub(crate) fn arbiters_in<'c>(
+        &self,
+        layout: &TableLayout,
+        conflict: &'c Conflict,
+    ) -> Result<Cow<'c, [Option<usize>]>> {
         let (top, named) = (&self.named.table, &conflict.arbiters);
         if !self.is_routing() {
             return Ok(named.into());
         } else if !conflict.is_inferred {
-            return Ok(crate::bind::all_arbiters(&self.layout.table)?.into());
+            return Ok(crate::bind::all_arbiters(&layout.table)?.into());
         }
         let local = |arbiter: &Option<usize>| {
             let id =
                 arbiter.map(|at| top.indexes[at].id).or(top.primary_key.as_ref().map(|it| it.id));
-            self.layout.heir_of(top.id, id?)
+            layout.heir_of(top.id, id?)
         };
         named.iter().map(local).collect::<Option<_>>().ok_or_else(|| {
             SqlError::new(
