@@ -53,6 +53,21 @@ an upsert that sets a key under a condition, and a statement that calls a volati
 **Turning it on would not have helped the campaign that hung.** The look ahead stopped at the first row that had changed since the snapshot, or at the first busy key, and the rest of that batch of 1,024 went singly.
 After a wait behind another large write, every row has changed. It now checks such a row's conditions ahead, if they have no effects, and starts again after a setback, with a reach that follows its last success.
 
+### What the campaign found next
+
+With that, `everything` (seed 31337) hung again, on four starved cores and a build with assertions. This time a MERGE of 7,000 rows was active after 64 s, and a plain UPDATE of 1,500 had taken 26 s.
+So we counted the trips of each large write on 2,000 rows, alone and after a wait behind another that changed them all, with no workers.
+
+| Statement | Alone; after a wait | Cause | Remedy |
+|---|---|---|---|
+| MERGE | 1,390; 2,776 | Its rows were locked together only in pieces, which came only with workers. Each changed row then asked for its marks | The leader cuts pieces for itself, and a piece asks for all its marks at once |
+| DELETE with a second key | 12; 1,316 | The entries of changed rows were left out | Their conditions are checked ahead |
+| The same with 64 kB of memory | 1,390; 1,413 | It spilled between the rows' locks and their entries' | It no longer does |
+| A change of keys with 64 kB | 4,148; 5,199 | A batch outgrew the memory, so its later locks were spilled and asked for again | Batches fit the memory |
+
+The plain UPDATE took 14 trips, so its time went to waiting for its thread. All long statements there shared 0.2 ms a round, and on starved cores a round takes many milliseconds.
+While several wait, they now get a fifth of the last round, up to 2 ms. Rounds of under 1 ms are as they were. A queue of their own for writers was not tried: half of the long statements there were writers.
+
 ## The first few rows of an order
 
 **Problem.** `ORDER BY made DESC LIMIT 20` walked an index through 300,000 rows for a rare amount, and a GIN index fetched every match of a common value.

@@ -253,6 +253,40 @@ fn a_change_of_keys_takes_few_round_trips_after_a_wait() {
 }
 
 #[test]
+fn large_writes_take_few_round_trips_after_a_wait_and_in_little_memory() {
+    let cluster = start();
+    let [mut holder, mut batch, mut watcher] = clients(&cluster);
+    run(
+        &mut batch,
+        "SET max_parallel_workers_per_gather = 0; SET tidepool.transaction_memory = '64kB'",
+    );
+    for statement in [
+        "UPDATE t SET tag = tag || 'x', n = 99 WHERE n < 10",
+        "DELETE FROM t WHERE n < 10",
+        "MERGE INTO t USING generate_series(1, 5000) g ON id = g WHEN MATCHED AND n < 10 THEN UPDATE SET n = 99",
+    ] {
+        run(
+            &mut holder,
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, tag text UNIQUE, n int);
+            INSERT INTO t SELECT id, 'k' || id, id % 10 FROM generate_series(1, 5000) id",
+        );
+        run(
+            &mut holder,
+            "BEGIN; SET LOCAL max_parallel_workers_per_gather = 0; UPDATE t SET n = n + 1",
+        );
+        batch.query(&format!("EXPLAIN ANALYZE {statement}")).send();
+        await_a_waiter(&mut watcher);
+        run(&mut holder, "COMMIT");
+        let plan = batch.lines();
+        assert!(round_trips(&plan) < 1000, "{statement}: {plan:#?}");
+        assert_eq!(
+            value(&mut watcher, "SELECT count(*) || ' of ' || min(n) FROM t WHERE n < 99"),
+            "500 of 10"
+        );
+    }
+}
+
+#[test]
 fn a_cascade_that_waits_holds_no_more_than_postgres_would() {
     let cluster = start();
     let [mut holder, mut batch, mut watcher] = clients(&cluster);

@@ -60,6 +60,15 @@ impl Transaction {
         self.lock_while_narrow(rows, mode, WaitPolicy::Wait).await
     }
 
+    /// The same for keys that go with rows which it has just locked ahead. It does not spill those, or each would be asked for again.
+    pub async fn lock_further_ahead(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        if !rows.is_empty() {
+            self.observe(Source::Rows).await?;
+            self.lock_in_runs(rows, mode, WaitPolicy::Wait).await?;
+        }
+        Ok(())
+    }
+
     /// The same for those of the keys that no one else has locked.
     pub async fn lock_free(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
         self.lock_while_narrow(rows, mode, WaitPolicy::Skip).await

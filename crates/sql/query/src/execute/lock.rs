@@ -214,7 +214,7 @@ impl<'p> LockRows<'p> {
         Ok(())
     }
 
-    async fn lock_batch(&mut self, run: &Run<'p>, host: &dyn Host) -> Result<()> {
+    async fn lock_batch(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         if self.has_awaited_in_partition(run) {
             run.view().expect_awaited_at_home(|tree| self.locks_in_partition(tree)).await?;
         }
@@ -227,8 +227,8 @@ impl<'p> LockRows<'p> {
         listed.retain(|row| !keys[0].contains(row));
         host.transaction().unlock_all_unused(&listed).await?;
         if self.saved.len() > 1 && self.is_batched {
-            let transaction = host.transaction();
-            self.batch_rows = MAX_LATER_BATCH_ROWS;
+            let transaction = host.transaction().clone();
+            self.batch_rows = MAX_LATER_BATCH_ROWS.min(transaction.rows_between_spills().max(2));
             for (target, keys) in self.lock.targets.iter().zip(keys) {
                 run.view().clear_doubts(keys).await?;
                 transaction.lock_ahead(keys, target.mode).await?;
@@ -238,7 +238,16 @@ impl<'p> LockRows<'p> {
                 self.batch_rows = self.batch_rows.min(fit.max(2));
                 self.ruled_out.push(Departure::rule_out(run.view(), keys).await?);
                 if self.lock.is_for_writing && target.mode == LockMode::Delete {
-                    lock_unique_entries(&target.of, &keys[..kept], run.view()).await?;
+                    let mut going = Vec::with_capacity(kept);
+                    for (position, at) in keys[..kept].iter().enumerate() {
+                        // The conditions may spare a row that has changed.
+                        if run.view().newer_version(at).is_none()
+                            || self.foresee(position, run, host).await? == Some(true)
+                        {
+                            going.push(at);
+                        }
+                    }
+                    lock_unique_entries(&target.of, &going, run.view()).await?;
                 }
             }
         }
@@ -448,7 +457,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
 }
 
 /// For locked rows that are about to be deleted, so that their entries don't cost a round trip each.
-async fn lock_unique_entries(of: &TableSlots, rows: &[RowKey], view: &View) -> Result<()> {
+async fn lock_unique_entries(of: &TableSlots, rows: &[&RowKey], view: &View) -> Result<()> {
     let (mut entries, mut values) = (Vec::new(), Vec::new());
     for rows in rows.chunk_by(|one, next| one.tree == next.tree) {
         let leaves = of.partitions.iter().flat_map(|all| all.leaves.values().map(|it| &it.table));
@@ -459,12 +468,16 @@ async fn lock_unique_entries(of: &TableSlots, rows: &[RowKey], view: &View) -> R
         };
         let indexes = table.indexes.iter().filter(is_plain);
         let indexes = Vec::from_iter(indexes.filter_map(|it| Some((it, it.plain_columns()?))));
-        // A trigger may spare its row, and so may the conditions if the row has changed.
+        // A trigger may spare its row.
         if indexes.is_empty() || table.triggers.iter().any(|it| it.before && it.on_delete) {
             continue;
         }
-        for at in rows.iter().filter(|at| view.newer_version(at).is_none()) {
-            let Some(row) = view.get(at).await? else { continue };
+        for at in rows {
+            let newest = match view.newer_version(at) {
+                Some(newer) => newer.row,
+                None => view.get(at).await?,
+            };
+            let Some(row) = newest else { continue };
             values.clear();
             table.decode_row(&row, &mut values)?;
             for (index, columns) in &indexes {
@@ -477,7 +490,7 @@ async fn lock_unique_entries(of: &TableSlots, rows: &[RowKey], view: &View) -> R
             }
         }
     }
-    Ok(view.transaction().lock_ahead(&entries, LockMode::Delete).await?)
+    Ok(view.transaction().lock_further_ahead(&entries, LockMode::Delete).await?)
 }
 
 /// [`Departure::check`]. If the conditions name the row by one of its keys, a second run must not take another row for it.

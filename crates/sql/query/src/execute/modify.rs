@@ -1,5 +1,7 @@
 //! INSERT, UPDATE, DELETE and MERGE. The rows of an UPDATE or DELETE arrive locked.
 
+use std::collections::BTreeSet;
+
 use tidepool_base::Key;
 use tidepool_txn::{
     EngineError, Isolation, LockMode, LockUse, Locked, RowKey, Source, View, WaitPolicy,
@@ -69,6 +71,8 @@ pub struct Writing<'p> {
     delegating: Option<Box<Delegating<'p>>>,
     /// A copy of the rows that a MERGE is about to be fed.
     to_merge: Option<Box<Piece>>,
+    /// Those of its targets that others have changed, and that are known not to have left their keys.
+    stayed: BTreeSet<RowKey>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,6 +150,7 @@ impl<'p> Writing<'p> {
             rows_until_review: 0,
             delegating: None,
             to_merge: None,
+            stayed: BTreeSet::new(),
         }
     }
 
@@ -619,6 +624,7 @@ impl<'p> Writing<'p> {
         host: &mut dyn Host,
     ) -> Result<()> {
         let (of, mut new_rows) = (&self.modify.of, Vec::new());
+        self.stayed.clear();
         let mut old_rows = [(LockMode::NoKeyUpdate, Vec::new()), (LockMode::Delete, Vec::new())];
         'rows: while piece.pop_into(&source_of(self.node).carried, run)? {
             run.rest().await?;
@@ -651,6 +657,9 @@ impl<'p> Writing<'p> {
         }
         for (mode, keys) in old_rows {
             host.transaction().lock_ahead(&keys, mode).await?;
+            let verdicts = tidepool_catalog::Departure::rule_out(run.view(), &keys).await?;
+            let stayed = keys.into_iter().zip(verdicts).filter(|(_, [has_stayed, _])| *has_stayed);
+            self.stayed.extend(stayed.map(|it| it.0));
         }
         self.writer.lock_ahead(host, new_rows.iter().map(Vec::as_slice)).await
     }
@@ -692,7 +701,9 @@ impl<'p> Writing<'p> {
             let at = current_key(of, run)?;
             match run.view().lock(&at, mode, WaitPolicy::Wait).await? {
                 Some(Locked { changed: true, .. })
-                    if !is_newest && Box::pin(has_left(of, &at, &merge.on, run)).await? =>
+                    if !is_newest
+                        && !self.stayed.remove(&at)
+                        && Box::pin(has_left(of, &at, &merge.on, run)).await? =>
                 {
                     matched = false;
                 }

@@ -37,6 +37,9 @@ const LONG_ROUND: Duration = Duration::from_millis(2);
 const LONG_WORK: Duration = Duration::from_millis(10);
 /// No further background step begins in a round that has had this much.
 const BACKGROUND_SLICE: Duration = Duration::from_micros(200);
+/// While several wait for it, the slice is at least this part of the last round, up to a [`LONG_ROUND`]. Or else long rounds
+/// would leave them next to nothing, and with them all who wait for their locks.
+const BACKGROUND_SHARE: u32 = 5;
 const SHORTEST_REVIEW: Duration = Duration::from_millis(2);
 /// The shares of its time for which a thread must be awake to count as busy, and as saturated.
 const BUSY: f64 = 0.4;
@@ -72,6 +75,9 @@ struct State {
 #[derive(Default)]
 struct Round {
     turn: u64,
+    began: Moment,
+    /// The background's share of the last round.
+    share: Duration,
     steps: u32,
     foreground: Duration,
     background: Duration,
@@ -164,7 +170,14 @@ impl Admission {
 impl State {
     /// Without foreground work, the background has the whole thread.
     fn has_time_for_background(&self) -> bool {
-        self.round.background < BACKGROUND_SLICE || self.lately.steps < 0.01
+        self.round.background < BACKGROUND_SLICE.max(self.round.share) || self.lately.steps < 0.01
+    }
+
+    fn begin_round(&mut self, turn: u64, began: Moment) {
+        let last =
+            if self.background.is_empty() { Duration::ZERO } else { began - self.round.began };
+        let share = LONG_ROUND.min(last / BACKGROUND_SHARE);
+        self.round = Round { turn, began, share, ..Round::default() };
     }
 }
 
@@ -221,7 +234,7 @@ impl Seat {
         let Admission { hub, state } = &*self.admission;
         let (state, turn) = (&mut *state.borrow_mut(), hub.vitals.turns());
         if state.round.turn != turn {
-            state.round = Round { turn, ..Round::default() };
+            state.begin_round(turn, now());
         }
         match self.sharer.turn.get() {
             Turn::Awaited => return false,

@@ -354,3 +354,22 @@ fn errors_for_those_who_gave_up_take_little_of_a_thread_until_they_are_late() {
     };
     assert_eq!([true, true, false].map(&mut share_of_a_second), [0.05, 0.5, 1.0]);
 }
+
+#[test]
+fn long_statements_keep_a_share_of_long_rounds() {
+    let time_given = |round: Duration, are_queued: bool| {
+        let mut state = super::State::default();
+        state.lately.steps = 1.0;
+        if are_queued {
+            state.background.join(Rc::default(), std::task::Waker::noop().clone());
+        }
+        state.begin_round(1, Moment::ZERO + round);
+        while state.has_time_for_background() {
+            state.round.background += Duration::from_micros(100);
+        }
+        state.round.background.as_micros()
+    };
+    let rounds = [300, 1000, 5000, 60_000].map(Duration::from_micros);
+    assert_eq!(rounds.map(|it| time_given(it, true)), [200, 200, 1000, 2000]);
+    assert_eq!(rounds.map(|it| time_given(it, false)), [200; 4]);
+}

@@ -35,6 +35,8 @@ const BATCHES_IN_FLIGHT: usize = 4;
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 /// Rather than wait its turn, a small batch may grow by this much.
 const SLACK_BYTES: usize = 16 << 10;
+/// About what the write of a narrow row takes, with its unique keys.
+const BYTES_PER_WRITE: usize = 2 << 10;
 /// What foreign keys' locks may add to a transaction's memory. As intents they have each parent's page written, and keep it from being copied.
 const KEY_SHARE_BYTES: usize = 32 << 20;
 
@@ -93,6 +95,12 @@ impl Transaction {
         if state.spill.is_none() {
             state.allowance = Allowance::of(bytes);
         }
+    }
+
+    /// How many rows it can lock ahead and then write, before a spill would take the later ones' locks out of its memory.
+    pub fn rows_between_spills(&self) -> usize {
+        BATCHES_UNTIL_URGENT * BATCH_BYTES.min(self.state().allowance.memory_bytes)
+            / BYTES_PER_WRITE
     }
 
     /// If so, [`clean_up_after_writers`] has work to do once it has ended.

@@ -72,7 +72,10 @@ pub struct Delegating<'p> {
 
 impl<'p> Delegating<'p> {
     pub fn suits(node: &Node, run: &Run<'_>, host: &dyn Host) -> bool {
-        host.parallelism().workers > 1 && suitability::suits(node, run, host)
+        // Even with no workers, a MERGE locks its rows together only if they come in pieces.
+        let merges =
+            matches!(&node.kind, Kind::Modify(it) if matches!(it.action, Action::Merge(_)));
+        (host.parallelism().workers > 1 || merges) && suitability::suits(node, run, host)
     }
 
     /// Takes over from a [`Writing`] that has dealt with all the rows that its source has given.
@@ -181,7 +184,10 @@ impl<'p> Delegating<'p> {
             && is_enough(self)
             && self.waiting[0].size_bytes() <= LARGEST_SENT_BYTES
         {
-            if host.parallelism().is_forced || host.post_office().is_some_and(|it| !it.is_busy()) {
+            let allowed = host.parallelism();
+            if allowed.workers > 1
+                && (allowed.is_forced || host.post_office().is_some_and(|it| !it.is_busy()))
+            {
                 self.crew = Crew::hire(self.node, self.modify, run, host).await?;
             }
             self.own_turns = if self.crew.is_some() { 0 } else { usize::MAX };
