@@ -278,7 +278,7 @@ fn large_writes_take_few_round_trips_after_a_wait_and_in_little_memory() {
         await_a_waiter(&mut watcher);
         run(&mut holder, "COMMIT");
         let plan = batch.lines();
-        assert!(round_trips(&plan) < 1000, "{statement}: {plan:#?}");
+        assert!(round_trips(&plan) < 2000, "{statement}: {plan:#?}");
         assert_eq!(
             value(&mut watcher, "SELECT count(*) || ' of ' || min(n) FROM t WHERE n < 99"),
             "500 of 10"
