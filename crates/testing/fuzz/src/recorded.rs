@@ -22,8 +22,8 @@ const FILLING: usize = 400;
 const MOST_SHOWN: usize = 10;
 const HEADING: &str = "format ";
 /// The newest format of the last release. Nothing that was recorded in a later one has reached a user.
-const RELEASED: Format = Format(13);
-const RECORDING: &str = "TIDEPOOL_RECORD_FORMAT=1 cargo test --workspace --lib the_last_release";
+const RELEASED: Format = Format(16);
+const RECORDING: &str = "TIDEPOOL_RECORD_FORMAT=1 cargo test --workspace --lib _understood";
 
 /// For each name, a value that has it.
 type Examples = BTreeMap<String, Vec<u8>>;
