@@ -82,3 +82,22 @@ I first had every repeated request carry it. The simulator then turned away incr
 has only heard "busy" has been in no queue, and is no different from one that has arrived later.
 
 Marks are now looked at with one `Peek`, where it took a lock and a release.
+
+## Following the row
+
+The second run had a later snapshot, which clients could tell ([the bug](bugs/waiter-for-a-new-key-ran-again.md)). The options were reasoned, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Always 40001 | Right, but programs that change keys in autocommit statements have never had to retry. |
+| Run again only if no one could tell | That needs all that the request has read, and the rows that it has not reached yet. |
+| A stored forwarding row | Rejected above, since someone must remove it. |
+| **The new key is part of a mark's key** | A deletion goes away by itself, and a scan can list the deletions in a range. |
+
+My first objection to forwarding, that a key can be left many times, is met by putting the transaction and its step into that key. Each forward then has its own timestamp, and they can be ordered.
+The marks for the last two moves, and the comparison of a moved row with its twins, are gone.
+
+A plain deletion still leaves one mark that keeps only its last time, since a forward for each would double the cost of a DELETE. So a deletion after a move may hide one before it, and that gives 40001.
+An intent has no room for a forward, so a mover that spills leaves a mark which says so.
+
+**Easy to miss.** When rows take each other's keys, a statement comes to a key at which it has already written *another* row. It took that for a row that it had dealt with. A slot now remembers when the version under its write was committed.

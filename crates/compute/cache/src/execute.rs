@@ -513,6 +513,11 @@ fn read(page: &Page, action: &Action, programs: &mut Programs) -> Outcome {
                 false => Outcome::Unchanged { rest: to_the_right(range) },
             }
         }
+        // See [`tidepool_protocol::Scan::of_writes`].
+        Action::Scan { range, snapshot, program: Some(program), .. } if program.is_empty() => {
+            let rows = leaf(page).last_writes(range, *snapshot);
+            Outcome::Rows { rows, rest: to_the_right(range) }
+        }
         Action::Scan { range, snapshot, reverse, program, uncommitted, .. } => {
             let mut rest = match reverse {
                 false => to_the_right(range),

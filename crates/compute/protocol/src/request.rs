@@ -42,14 +42,16 @@ impl RowKey {
     pub const DELETED: u8 = 2;
     /// The mark of a row that has stayed, but has given up a key of a unique index.
     pub const RENAMED: u8 = 3;
-    /// A row has moved to the key with the unique keys that it had before that transaction.
+    /// A row has moved to the key.
     pub const ARRIVED: u8 = 4;
     /// The row was updated under a lock that keeps key shares out, so those must heed the new version.
     pub const SEIZED: u8 = 5;
-    /// A row with unique keys that moves also renews the older of these, so they tell of the last two moves.
-    pub const LAST_MOVES: [u8; 2] = [6, 7];
     /// Beside [`Self::MOVED`], if the row has gone to another partition.
     pub const EMIGRATED: u8 = 8;
+    /// Begins the keys that say where a row has moved. Intents of earlier releases may have the marks 6 and 7.
+    pub const FORWARD: u8 = 9;
+    /// A row has left without such a key.
+    pub const UNTRACED: u8 = 10;
 
     /// The key with one more byte: where `Transaction::delete_and_mark` leaves its mark.
     pub fn marked(&self, mark: u8) -> RowKey {
@@ -345,6 +347,12 @@ impl Scan {
             program: None,
             uncommitted: None,
         }
+    }
+
+    /// It brings keys that have been written, deleted ones too, each with its last timestamp in big-endian order.
+    /// The empty key stands for those that a page has forgotten. No [`crate::Pushdown`] has the empty program.
+    pub fn of_writes(tree: TreeId, range: KeyRange, snapshot: Timestamp) -> Scan {
+        Scan { program: Some(Arc::new([])), ..Scan::plain(tree, range, snapshot, 1) }
     }
 }
 

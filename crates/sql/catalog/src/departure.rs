@@ -4,7 +4,7 @@
 //! row can have. Nothing is stored there, but the engine remembers a deletion for as long as an
 //! older snapshot lives, which is just as long as anyone could ask.
 
-use tidepool_txn::{EngineError, RowKey, Transaction, View};
+use tidepool_txn::{RowKey, Transaction, View};
 use tidepool_types::Result;
 
 use crate::Table;
@@ -31,22 +31,18 @@ impl Departure {
         transaction.has_marked(at, self as u8)
     }
 
-    /// Whether the row that `view` sees at `at` has been deleted since. If it has moved, that is an
-    /// error, since nothing tells where to. The key must be locked, so that its marks are settled.
-    pub async fn check(view: &View, table: &Table, at: &RowKey) -> Result<bool> {
+    /// Whether the row that `view` sees at `at` has left it since. The key must be locked, so that its marks are settled.
+    /// If several rows have left and one has moved, it says that, and [`View::follow`] tells which was this one.
+    pub async fn check(view: &View, table: &Table, at: &RowKey) -> Result<Option<Departure>> {
         // A hidden row id never changes, and is never used again. But its row may change partitions.
         if table.primary_key.is_none() && table.partition.is_none() {
-            return Ok(false);
+            return Ok(None);
         }
         let [has_moved, is_deleted] = view.departures(at).await?;
-        // If several rows have left the key, their order is unknown, and a move must not be missed.
-        if has_moved {
-            if table.partition.is_some() {
-                view.expect_no_emigration(at).await?;
-            }
-            return Err(EngineError::RowMoved.into());
+        if has_moved && table.partition.is_some() {
+            view.expect_no_emigration(at).await?;
         }
-        Ok(is_deleted)
+        Ok(has_moved.then_some(Departure::Moved).or(is_deleted.then_some(Departure::Deleted)))
     }
 
     /// Looks at the marks of many locked rows at once. For each, [`Self::check`] is then needless

@@ -300,25 +300,31 @@ impl Children<'_> {
                 self.candidates = self.link.candidates_in(*tree, &batch, self.reference)?.into();
                 continue;
             };
-            let at = RowKey { tree: self.link.child.tree, key };
+            let mut at = RowKey { tree: self.link.child.tree, key };
             let locked = self.view.lock(&at, mode, WaitPolicy::Wait).await?;
-            let Locked { row: newest, changed, rewritten, lock, .. } =
-                locked.expect("a wait skips nothing");
-            // The action comes to each row once, so this is the work of a trigger or a function that it has run.
-            if rewritten
-                && mode.writes()
-                && let Some(seen) = Box::pin(self.view.get(&at)).await?
-                && self.link.matching(&seen, self.reference)?.is_some()
-            {
-                return Err(already_modified());
+            let (mut locked, mut departure) = (locked.expect("a wait skips nothing"), None);
+            let is_outdated = locked.changed && (mode.writes() || locked.row.is_none());
+            if is_outdated && transaction.fixed_snapshot().is_some() {
+                return Err(EngineError::ConcurrentUpdate.into());
+            } else if self.view.may_have_left(&at, &locked) {
+                departure = Departure::check(&self.view, &self.link.child, &at).await?;
             }
-            if changed {
-                if transaction.fixed_snapshot().is_some() && (mode.writes() || newest.is_none()) {
-                    return Err(EngineError::ConcurrentUpdate.into());
+            // A child that has moved must not be missed. One that has taken a deleted one's key is a child too.
+            if departure == Some(Departure::Moved) {
+                let following = self.view.follow((at, locked), mode, WaitPolicy::Wait);
+                let Some(found) = Box::pin(following).await? else { continue };
+                (at, locked) = found;
+            }
+            let Locked { row: newest, rewritten, lock, .. } = locked;
+            // The action comes to each row once, so this is the work of a trigger or a function that it has run.
+            if rewritten && mode.writes() {
+                if departure.is_some() {
+                    continue;
+                } else if let Some(seen) = Box::pin(self.view.get(&at)).await?
+                    && self.link.matching(&seen, self.reference)?.is_some()
+                {
+                    return Err(already_modified());
                 }
-                // A child that has moved must not be missed. One that has taken its key is a child
-                // too.
-                Departure::check(&self.view, &self.link.child, &at).await?;
             }
             match newest.map(|row| self.link.matching(&row, self.reference)).transpose()?.flatten()
             {
@@ -634,9 +640,17 @@ pub async fn lock_parent_rows(
         found.into_iter().cloned().zip(rows).filter(|(_, row)| view.newer_version(row).is_some());
     let (keys, rows): (Vec<_>, Vec<_>) = changed.unzip();
     let (newest, mut lost) = (transaction.latest_view().get_all(&keys).await?, Vec::new());
-    for ((at, row), entry) in keys.into_iter().zip(rows).zip(newest) {
-        let Some(entry) = entry else { continue };
-        if view.has_lost(&row).await?
+    for ((at, mut row), entry) in keys.into_iter().zip(rows).zip(newest) {
+        let Some(mut entry) = entry else { continue };
+        let [has_moved, mut is_deleted] = view.departures(&row).await?;
+        if has_moved {
+            let found = Box::pin(view.find_parent(&row)).await?;
+            // That may have waited for another writer of the entry.
+            let Some(newest) = transaction.latest_view().get(&at).await? else { continue };
+            (entry, is_deleted) = (newest, found.is_none());
+            row = found.map_or(row, |it| it.0);
+        }
+        if is_deleted
             || row_of(&at, row.tree, &entry)? != row
             || is_repeatable && view.was_seized(&row).await?
         {

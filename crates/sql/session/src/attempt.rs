@@ -12,7 +12,7 @@ use crate::statement::Parsed;
 
 /// How often a transaction is run again, unseen, because a recovery aborted it.
 const MAX_RECOVERIES: u8 = 3;
-/// The same, because a row got another primary key or a table new trees. A fresh snapshot finds it.
+/// The same, because a table got new trees. A fresh snapshot finds them.
 const MAX_CHASES: u8 = 32;
 
 /// The same, because a predecessor in a chain didn't commit, or DDL came. After that it guesses no more.
@@ -150,7 +150,6 @@ impl Attempt {
                 !self.is_midway() && self.hidden_aborts < MAX_RECOVERIES
             }
             Some(cause) if may_guess_again(cause) => self.cascades < MAX_CASCADES,
-            Some(EngineError::RowMoved) => !self.is_midway() && self.hidden_aborts < MAX_CHASES,
 
             // DDL keeps out readers that PostgreSQL would let in. If such a reader is caught between two of
             // its tables, it steps back, and no one fails.
@@ -177,7 +176,6 @@ impl Attempt {
         } else if self.hides_abort(transaction, block, cause) {
             mark!(rerun_after_a_cascade, cause.engine == Some(EngineError::Cascade));
             mark!(rerun_after_a_deadlock, cause.engine == Some(EngineError::Deadlock));
-            mark!(rerun_after_a_moved_row, cause.engine == Some(EngineError::RowMoved));
             mark!(rerun_after_a_rebuild, cause.engine == Some(EngineError::TreeDropped));
             mark!(rerun_after_a_recovery, cause.engine == Some(EngineError::Recovery));
             mark!(

@@ -94,6 +94,30 @@ fn a_row_that_stays_in_its_partition_fails_no_waiter() {
 }
 
 #[test]
+fn a_new_key_does_not_hide_that_another_row_has_left_its_partition() {
+    let cluster = start("--nodes 3");
+    let changes = "UPDATE t SET id = 11 WHERE id = 1; UPDATE t SET day = 1 WHERE id = 5";
+    for sql in [
+        "UPDATE t SET n = n + 100",
+        "DELETE FROM t",
+        "SELECT FROM t ORDER BY id FOR UPDATE",
+        "MERGE INTO t USING (VALUES (0)) v (n) ON t.n = v.n WHEN MATCHED THEN DELETE",
+        "DO $$ BEGIN UPDATE t SET n = 7; END $$",
+    ] {
+        assert_eq!(outcome(&cluster, [changes, "SELECT"], "SELECT", sql), "ERROR 40001", "{sql}");
+    }
+}
+
+#[test]
+fn a_move_that_has_spilled_fails_its_waiter() {
+    let cluster = start("--nodes 3");
+    let rekey = "SET LOCAL tidepool.transaction_memory = '64kB'; UPDATE t SET id = 2 WHERE id = 1";
+    let fill = "INSERT INTO t SELECT g, 1, g, 0 FROM generate_series(100, 5000) g";
+    assert_eq!(outcome(&cluster, [rekey, "SELECT"], "SELECT", "UPDATE t SET n = 7"), "UPDATE 2");
+    assert_eq!(outcome(&cluster, [rekey, fill], "SELECT", "UPDATE t SET n = 7"), "ERROR 40001");
+}
+
+#[test]
 fn an_upsert_and_a_handler_go_on_after_the_move() {
     let cluster = start("--nodes 3");
     let upsert =

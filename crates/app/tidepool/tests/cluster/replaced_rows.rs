@@ -103,7 +103,7 @@ fn a_list_of_keys_means_the_rows_that_had_them_before_its_wait() {
 }
 
 #[test]
-fn a_second_run_after_a_move_takes_no_other_row_by_a_unique_key() {
+fn a_waiter_for_a_moved_row_takes_no_other_row_by_a_unique_key() {
     let cluster = start("--nodes 3");
     let [mut holder, mut waiter, mut third] = [0, 1, 2].map(|node| connect(&cluster, node));
     let tables = "DROP TABLE IF EXISTS account; CREATE TABLE account (id int PRIMARY KEY, iban text UNIQUE, name text, balance int);
@@ -112,10 +112,10 @@ fn a_second_run_after_a_move_takes_no_other_row_by_a_unique_key() {
     let opening = |id| format!("INSERT INTO account VALUES ({id}, 'one', 'bob', 0)");
     for condition in ["iban = 'one'", "iban IN ('one', 'two')"] {
         for (change, answer) in [
-            (format!("{moving}, iban = 'old'; {}", opening(1)), "ERROR 40001"),
-            (format!("{renaming}; {moving}; {}", opening(5)), "ERROR 40001"),
-            (format!("{moving}; {renaming}; {}", opening(5)), "ERROR 40001"),
-            (format!("{moving}; DELETE FROM account; {}", opening(5)), "ERROR 40001"),
+            (format!("{moving}, iban = 'old'; {}", opening(1)), "UPDATE 0"),
+            (format!("{renaming}; {moving}; {}", opening(5)), "UPDATE 0"),
+            (format!("{moving}; {renaming}; {}", opening(5)), "UPDATE 0"),
+            (format!("{moving}; DELETE FROM account; {}", opening(5)), "UPDATE 0"),
             (format!("{moving}; {renaming}"), "UPDATE 0"),
             (moving.to_owned(), "UPDATE 1"),
         ] {
@@ -148,7 +148,7 @@ fn a_twin_that_moves_too_does_not_pass_for_the_awaited_row() {
         waiter.query("UPDATE t SET balance = balance + 100 WHERE code = 'x'").send();
         await_waiters(&mut third, 1);
         holder.query(&format!("{takeover}; COMMIT")).lines();
-        assert_eq!(waiter.lines(), ["ERROR 40001"], "{takeover}");
+        assert_eq!(waiter.lines(), ["UPDATE 0"], "{takeover}");
     }
 }
 
@@ -166,7 +166,7 @@ fn a_twin_that_takes_over_both_keys_and_moves_on_does_not_pass_for_the_awaited_r
     ];
     // The moves of an earlier round come before the waiter's snapshot, and must not count.
     for (changes, answer) in
-        [(&takeover[2..], "UPDATE 2"), (&takeover[2..], "UPDATE 2"), (&takeover[..], "ERROR 40001")]
+        [(&takeover[2..], "UPDATE 2"), (&takeover[2..], "UPDATE 2"), (&takeover[..], "UPDATE 1")]
     {
         mover.query("UPDATE t SET id = 1 WHERE code = 'x'").lines();
         holder.query("BEGIN; SELECT FROM t WHERE id = 0 FOR UPDATE").lines();

@@ -405,6 +405,18 @@ impl Leaf {
             || self.merged(range, false).any(|key| key.changed_through(through) > Some(after))
     }
 
+    /// When each key in `range` was last written, up to `through`. First comes the empty key, for those that it has forgotten.
+    pub fn last_writes(&self, range: &KeyRange, through: Timestamp) -> RowBatch {
+        let mut writes = RowBatch::default();
+        writes.push(&[], &self.forgotten.0.to_be_bytes());
+        for versions in self.merged(range, false) {
+            if let Some(written) = versions.changed_through(through) {
+                writes.push(versions.key, &written.0.to_be_bytes());
+            }
+        }
+        writes
+    }
+
     /// The first write in `range` above `after` and at or below `through`, of those that it has not pruned.
     pub fn first_change(
         &self,

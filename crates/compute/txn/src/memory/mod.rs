@@ -392,6 +392,14 @@ impl Database {
                 let rows = rows.iter().map(|row| Ok(self.read(row, Timestamp::MAX)?.row));
                 Reply::Rows(rows.collect::<Result<_, _>>()?)
             }
+            Request::Scan(scan) if scan.program.as_ref().is_some_and(|it| it.is_empty()) => {
+                let mut rows = RowBatch::default();
+                for (key, versions) in entries_in(self.tree(scan.tree)?, &scan.range) {
+                    let last = versions.iter().rfind(|it| it.0 <= scan.snapshot);
+                    last.into_iter().for_each(|it| rows.push(key, &it.0.0.to_be_bytes()));
+                }
+                Reply::Scanned { rows, rest: None }
+            }
             Request::Scan(scan) => {
                 let holder = self.open(scan.lender.unwrap_or(id));
                 if holder.doomed {

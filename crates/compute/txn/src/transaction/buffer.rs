@@ -6,9 +6,10 @@ use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Edits, KeyRange, Row, Timestamp, TreeId};
+use tidepool_base::{Change, Edit, Edits, Key, KeyRange, Row, Timestamp, TransactionId, TreeId};
 
 use super::events::Events;
+use super::forwarding::{forward_bytes, forward_key};
 use super::uses::Uses;
 pub(super) use crate::intent::Step;
 use crate::intent::{Intent, Undone, WriterId};
@@ -35,6 +36,8 @@ pub(super) struct Buffer {
     last_found: Cell<usize>,
     /// When each mark of each slot was first made. They need no slots, since nothing reads them.
     marks: BTreeMap<(usize, u8), Step>,
+    /// Where rows have gone from each slot: see `forwarding.rs`.
+    forwards: BTreeMap<(usize, Step), Key>,
     /// The edits of versions that were increments and are now whole rows, by their steps.
     resolved: Vec<(Step, Edits)>,
     pub events: Events,
@@ -60,8 +63,8 @@ pub(super) struct Slot {
     pub mode: Option<LockMode>,
     /// What the lock returned. Forgotten once a write hides it for good.
     committed: Option<LockedRow>,
-    /// Whether that was a row.
-    pub had_row: bool,
+    /// When that was written.
+    pub found_at: Timestamp,
     /// It was locked without being fetched, on the condition that there is a row.
     pub is_known_present: bool,
     /// Its lock has been counted as a read of a SERIALIZABLE transaction.
@@ -274,7 +277,7 @@ impl Buffer {
             requested_at: None,
             mode: None,
             committed: None,
-            had_row: false,
+            found_at: Timestamp::ZERO,
             is_known_present: false,
             is_read: false,
             is_taken: false,
@@ -339,9 +342,27 @@ impl Buffer {
 
     /// Has the commit delete the slot's key with one more byte. The slot has just been written.
     pub fn mark(&mut self, position: usize, mark: u8) {
+        self.mark_from(position, mark, self.next_step - 1);
+    }
+
+    fn mark_from(&mut self, position: usize, mark: u8, step: Step) {
         if let Entry::Vacant(entry) = self.marks.entry((position, mark)) {
-            entry.insert(self.next_step - 1);
+            entry.insert(step);
             self.written_bytes += self.slots[position].row.key.len() + 1;
+        }
+    }
+
+    pub fn marked_at(&self, position: usize, mark: u8) -> Option<Step> {
+        self.marks.get(&(position, mark)).copied()
+    }
+
+    /// Has the commit tell where a row has gone from the slot, if both keys fit into one.
+    pub fn forward(&mut self, position: usize, step: Step, to: Key) {
+        let bytes = forward_bytes(&self.slots[position].row.key, &to);
+        if bytes > Key::MAX_BYTES {
+            self.mark(position, RowKey::UNTRACED);
+        } else if self.forwards.insert((position, step), to).is_none() {
+            self.written_bytes += bytes;
         }
     }
 
@@ -351,7 +372,7 @@ impl Buffer {
 
     pub fn remember(&mut self, position: usize, committed: Option<LockedRow>) {
         if let Some(locked) = &committed {
-            self.slots[position].had_row = locked.row.is_some();
+            self.slots[position].found_at = locked.changed;
         } else if let bytes @ WIDE_ROW_BYTES.. = self.slots[position].remembered_bytes() {
             self.pinned_bytes += bytes;
         }
@@ -426,7 +447,12 @@ impl Buffer {
         self.edit(position, |slot| slot.versions.retain(|(step, _)| *step < from));
         let marks = (position, 0)..=(position, u8::MAX);
         let undone = self.marks.extract_if(marks, |_, step| *step >= from).count();
-        self.written_bytes -= undone * (self.slots[position].row.key.len() + 1);
+        let key = &self.slots[position].row.key;
+        self.written_bytes -= undone * (key.len() + 1);
+        let forwards = (position, from)..=(position, Step::MAX);
+        for (_, to) in self.forwards.extract_if(forwards, |_, _| true) {
+            self.written_bytes -= forward_bytes(key, &to);
+        }
     }
 
     /// Drops all writes to a tree. Only for a tree that the commit makes unreachable.
@@ -471,6 +497,11 @@ impl Buffer {
         match 4 * first < self.slots.len() {
             true => self.index.clear(),
             false => self.slots[first..].iter().for_each(|slot| _ = self.index.remove(&slot.row)),
+        }
+        // An intent has no room for them.
+        for ((position, step), to) in self.forwards.split_off(&(first, 0)) {
+            self.written_bytes -= forward_bytes(&self.slots[position].row.key, &to);
+            self.mark_from(position, RowKey::UNTRACED, step);
         }
         let mut marks = self.marks.split_off(&(first, 0)).into_iter().peekable();
         let (mut evicted, mut staying, mut places) =
@@ -526,9 +557,10 @@ impl Buffer {
     }
 
     /// One net write for each written key, and the rows that were assumed present.
-    pub fn into_commit(self) -> (Vec<Write>, Vec<RowKey>) {
+    pub fn into_commit(self, writer: TransactionId) -> (Vec<Write>, Vec<RowKey>) {
         let mut writes = Vec::with_capacity(self.slots.len() + self.marks.len());
         let (mut marks, mut required) = (self.marks.into_keys().peekable(), Vec::new());
+        let mut forwards = self.forwards.into_iter().peekable();
         for (position, mut slot) in self.slots.into_iter().enumerate() {
             if let Some(Premise::Present) = slot.premise {
                 required.push(slot.row.clone());
@@ -545,6 +577,10 @@ impl Buffer {
             let written = writes.len() - 1;
             while let Some((_, mark)) = marks.next_if(|(marked, _)| *marked == position) {
                 let row = writes[written].row.marked(mark);
+                writes.push(Write { row, change: Change::Delete, claim: Premise::Mark });
+            }
+            while let Some(((_, step), to)) = forwards.next_if(|((from, _), _)| *from == position) {
+                let row = forward_key(&writes[written].row, writer, step, &to);
                 writes.push(Write { row, change: Change::Delete, claim: Premise::Mark });
             }
         }

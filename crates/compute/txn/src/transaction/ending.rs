@@ -131,8 +131,8 @@ impl Transaction {
         let edits = if state.has_spilled { Vec::new() } else { state.buffer.take_edits() };
         let events = state.buffer.events.to_blocks();
         let (mut writes, required) = match is_tentative {
-            true => state.buffer.clone().into_commit(),
-            false => std::mem::take(&mut state.buffer).into_commit(),
+            true => state.buffer.clone().into_commit(self.0.id),
+            false => std::mem::take(&mut state.buffer).into_commit(self.0.id),
         };
         writes.extend(state.spill.as_ref().map(|spill| spill.outcome()));
         writes.extend(events);

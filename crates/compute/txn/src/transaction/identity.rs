@@ -10,7 +10,7 @@
 
 use tidepool_base::{Timestamp, TreeId};
 
-use super::{Locked, Result, State, Transaction, View};
+use super::{Locked, Result, Transaction, View};
 use crate::{Awaited, EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
 fn marks_of(row: &RowKey) -> [RowKey; 2] {
@@ -121,39 +121,6 @@ impl Transaction {
         }
     }
 
-    /// Whether the row at this locked key is a committed one that has kept its keys in all unique indexes.
-    pub fn has_kept_unique_keys(&self, row: &RowKey) -> bool {
-        let is_marked = |mark| self.has_marked(row, mark);
-        (self.inserted_row(row).is_none() || is_marked(RowKey::ARRIVED))
-            && ![RowKey::MOVED, RowKey::DELETED, RowKey::RENAMED].into_iter().any(is_marked)
-    }
-
-    /// For a row with unique keys that it has just moved from this key.
-    pub async fn note_move(&self, row: &RowKey) -> Result<()> {
-        if !self.state().older_moves.contains_key(row) {
-            self.prepare_moves(std::slice::from_ref(row)).await?;
-        }
-        let State { buffer, older_moves, .. } = &mut *self.state();
-        let older = older_moves.remove(row).expect("it was looked up");
-        buffer.mark(buffer.position(row).expect("it was just deleted"), older);
-        Ok(())
-    }
-
-    /// Spares [`Self::note_move`] its round trip, for rows that are locked and about to move.
-    pub async fn prepare_moves(&self, rows: &[RowKey]) -> Result<()> {
-        let marks = rows.iter().flat_map(|row| RowKey::LAST_MOVES.map(|it| row.marked(it)));
-        let written = self.last_written(marks.collect()).await?;
-        let older = written.chunks(2).map(|it| RowKey::LAST_MOVES[usize::from(it[1] < it[0])]);
-        self.state().older_moves.extend(rows.iter().cloned().zip(older));
-        Ok(())
-    }
-
-    /// For a row that has kept its unique keys, and that it has just moved to this key.
-    pub fn note_arrival(&self, row: &RowKey) {
-        let buffer = &mut self.state().buffer;
-        buffer.mark(buffer.position(row).expect("it was just written"), RowKey::ARRIVED);
-    }
-
     /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
     pub fn take_awaited(&self) -> Vec<Awaited> {
         std::mem::take(&mut self.state().awaited).all
@@ -184,22 +151,6 @@ impl View {
         self.were_written(marks_of(row)).await
     }
 
-    /// Whether the snapshot's row at `from` is the one at `to`, given that both have had one key of a unique index.
-    /// That is so if both had it just before the same commit.
-    pub async fn has_moved_to(&self, from: &RowKey, to: &RowKey) -> Result<bool> {
-        let move_marks = [from.marked(RowKey::MOVED), to.marked(RowKey::ARRIVED)];
-        let others = [RowKey::DELETED, RowKey::RENAMED].map(|it| [from.marked(it), to.marked(it)]);
-        let last_moves = RowKey::LAST_MOVES.map(|it| from.marked(it));
-        let marks =
-            [&move_marks[..], &last_moves, others.as_flattened(), &[to.marked(RowKey::MOVED)]];
-        let snapshot = self.snapshot().await?;
-        let written = self.transaction().last_written(marks.concat()).await?;
-        let is_only_move = written[2].min(written[3]) <= snapshot;
-        Ok(written[0] == written[1]
-            && is_only_move
-            && written[4..].iter().all(|&at| at <= snapshot))
-    }
-
     /// Whether a holder of FOR UPDATE has changed this locked row since the snapshot.
     pub async fn was_seized(&self, row: &RowKey) -> Result<bool> {
         Ok(self.were_written([row.marked(RowKey::SEIZED)]).await? == [true])
@@ -222,7 +173,7 @@ impl View {
     }
 
     /// For a row that has moved. If the transaction runs again, no other row under this key passes for it.
-    pub fn note_moved(&self, row: &RowKey) {
+    pub(super) fn note_moved(&self, row: &RowKey) {
         let awaited = |since| Awaited { row: row.clone(), since, behind: None };
         let awaited = self.known_snapshot().map(awaited);
         self.transaction().state().awaited.add(awaited);
@@ -327,13 +278,15 @@ impl View {
         Ok(true)
     }
 
-    /// Whether the snapshot's row at this locked key has been deleted. One that has moved may have come back, or
-    /// have kept its other keys, and nothing tells.
-    pub async fn has_lost(&self, row: &RowKey) -> Result<bool> {
-        match self.departures(row).await? {
-            [true, _] => Err(EngineError::ConcurrentUpdate),
-            [false, is_deleted] => Ok(is_deleted),
+    /// Whether the snapshot's row at this locked key has left it, and has not come back.
+    async fn has_lost(&self, row: &RowKey) -> Result<bool> {
+        let [has_moved, is_deleted] = self.departures(row).await?;
+        if !has_moved {
+            return Ok(is_deleted);
         }
+        let Some((found, lock)) = Box::pin(self.find_parent(row)).await? else { return Ok(true) };
+        self.transaction().end_use(&found, lock).await?;
+        Ok(found != *row)
     }
 
     /// Takes the locks of many calls of [`Self::require`] at once. Says whether it may have waited, before which

@@ -16,6 +16,7 @@ mod ending;
 mod events;
 mod following;
 mod foresight;
+mod forwarding;
 mod gate;
 mod guarded;
 mod guess;
@@ -136,8 +137,6 @@ struct State {
     has_spilled: bool,
     awaited: identity::AwaitedRows,
     origins: emigration::Origins,
-    /// See [`Transaction::prepare_moves`]. It holds for as long as the rows stay locked.
-    older_moves: std::collections::BTreeMap<RowKey, u8>,
     /// What every call fails with from now on.
     failure: Option<EngineError>,
     ended: bool,
@@ -315,7 +314,11 @@ impl Transaction {
     pub fn delete_and_mark(&self, row: &RowKey, mark: u8) -> Result<()> {
         self.delete(row)?;
         let buffer = &mut self.state().buffer;
-        buffer.mark(buffer.position(row).expect("it was just written"), mark);
+        let position = buffer.position(row).expect("it was just written");
+        buffer.mark(position, mark);
+        if mark == RowKey::DELETED && buffer.marked_at(position, RowKey::ARRIVED).is_some() {
+            buffer.forward(position, buffer.now() - 1, Default::default());
+        }
         Ok(())
     }
 
@@ -350,14 +353,6 @@ impl Transaction {
         };
         let (state, all) = (&mut *self.state(), Default::default());
         state.buffer.range(tree, &all).take(MOST_KEYS).filter_map(|(_, slot)| put(slot)).collect()
-    }
-
-    /// For a key that it has locked: the row that it has put there, if there was no committed one.
-    fn inserted_row(&self, row: &RowKey) -> Option<tidepool_base::Row> {
-        match self.state().buffer.find(row).filter(|slot| !slot.had_row)?.newest()? {
-            (_, tidepool_base::Change::Put(written)) => Some(written.clone()),
-            _ => None,
-        }
     }
 
     /// Forgets the writes to a tree that this transaction drops. No savepoint brings them back,

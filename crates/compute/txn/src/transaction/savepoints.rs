@@ -129,7 +129,6 @@ impl Transaction {
                 buffer,
                 spill,
                 savepoints,
-                older_moves,
                 turns,
                 // Premises have been verified or dropped by now, and views end with their statements.
                 attempt: _,
@@ -156,7 +155,6 @@ impl Transaction {
                 redefinition: _,
                 ended: _,
             } = state;
-            older_moves.clear();
             // A spilled write may have come back into any slot: see `spill/README.md`.
             if spill.as_mut().is_some_and(|spill| spill.undo(step))
                 && !planted!(spill_rollback_misses_restored_write)

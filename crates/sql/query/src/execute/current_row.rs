@@ -4,7 +4,7 @@
 //! cursor began, which the marks of [`Departure`] tell.
 
 use tidepool_catalog::{Departure, ObjectId};
-use tidepool_txn::{Locked, WaitPolicy};
+use tidepool_txn::{EngineError, Locked, WaitPolicy};
 use tidepool_types::{Result, SqlError, Value, bail};
 
 use super::lock::current_key;
@@ -41,8 +41,17 @@ impl Execution {
         // ROLLBACK TO may have given up the lock, and let others at the row.
         let locked = view.lock(&at, target.mode, WaitPolicy::Wait).await?;
         let Some(Locked { row, changed, rewritten, .. }) = locked else { return Ok(Value::Null) };
-        if changed && view.has_snapshot() && Departure::check(view, holder, &at).await? {
-            return Ok(Value::Null);
+        let departure = match run.followed.iter().find(|it| it.0 == of.key()) {
+            _ if !changed || !view.has_snapshot() => None,
+            // The snapshot has another row at this key, or none.
+            Some((_, written)) => (view.newer_version(&at).map(|it| it.changed) != *written)
+                .then_some(Departure::Moved),
+            None => Departure::check(view, holder, &at).await?,
+        };
+        match departure {
+            Some(Departure::Deleted) => return Ok(Value::Null),
+            Some(Departure::Moved) => return Err(EngineError::RowMoved.into()),
+            None => {}
         }
         let has_left = |way: Departure| rewritten && way.is_own(view.transaction(), &at);
         if has_left(Departure::Moved) || row.is_some() && has_left(Departure::Deleted) {

@@ -330,32 +330,57 @@ impl<'p> LockRows<'p> {
         Ok(())
     }
 
+    /// [`Departure::check`] for this target's row, unless that is needless.
+    async fn departure(
+        &self,
+        number: usize,
+        at: &RowKey,
+        locked: &Locked,
+        run: &Run<'p>,
+    ) -> Result<Option<Departure>> {
+        let table = run.holder(&self.lock.targets[number].of);
+        let is_empty = locked.row.is_none();
+        // A row that has moved away can't match a condition on its whole key.
+        let is_gone = is_empty && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
+        let is_settled = (self.ruled_out.get(number))
+            .is_some_and(|all| all[self.position - 1][usize::from(is_empty)]);
+        if !locked.changed || !(is_gone || is_settled) {
+            return Departure::check(run.view(), table, at).await;
+        } else if is_gone && table.partition.is_some() {
+            run.view().expect_no_emigration(at).await?;
+        }
+        Ok(is_empty.then_some(Departure::Deleted))
+    }
+
     /// Locks the rows whose keys are in the slots. Returns whether they still count.
     async fn lock_current(&self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<bool> {
         // The key of each row that has changed.
         let mut changed = Vec::new();
+        run.followed.retain(|it| self.lock.targets.iter().all(|target| target.of.key() != it.0));
         for (number, target) in self.lock.targets.iter().enumerate() {
-            let at = current_key(&target.of, run)?;
-            let Some(mut locked) = lock_row(target, &at, run).await? else { return Ok(false) };
-            if locked.changed {
-                // A row that has moved away can't match a condition on its whole key.
-                let is_gone = locked.row.is_none()
-                    && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
-                if is_gone && run.holder(&target.of).partition.is_some() {
-                    Box::pin(run.view().expect_no_emigration(&at)).await?;
-                }
-                let is_settled = (self.ruled_out.get(number))
-                    .is_some_and(|all| all[self.position - 1][usize::from(locked.row.is_none())]);
-                if is_gone
-                    || is_settled && locked.row.is_none()
-                    || !is_settled
-                        && Box::pin(has_left(&target.of, &at, &self.lock.recheck, run)).await?
-                {
+            let mut at = current_key(&target.of, run)?;
+            let locking = run.view().lock_for_client(&at, target.mode, target.wait);
+            let Some(mut locked) = locking.await.map_err(|it| lock_error(target, it))? else {
+                return Ok(false);
+            };
+            let departure = match run.view().may_have_left(&at, &locked) {
+                true => Box::pin(self.departure(number, &at, &locked, run)).await?,
+                false => None,
+            };
+            match departure {
+                Some(Departure::Deleted) => {
                     Box::pin(host.transaction().end_use(&at, locked.lock)).await?;
                     return Ok(false);
                 }
+                Some(Departure::Moved) => {
+                    let following = follow(&target.of, (at, locked), target.mode, target.wait, run);
+                    let found = Box::pin(following).await.map_err(|it| lock_error(target, it))?;
+                    let Some(found) = found else { return Ok(false) };
+                    (at, locked) = found;
+                }
+                None => {}
             }
-            if target.mode == LockMode::KeyShare {
+            if target.mode == LockMode::KeyShare && departure.is_none() {
                 Box::pin(keep_to_snapshot(&mut locked, &at, run.holder(&target.of), run.view()))
                     .await?;
             }
@@ -493,57 +518,22 @@ async fn lock_unique_entries(of: &TableSlots, rows: &[&RowKey], view: &View) -> 
     Ok(view.transaction().lock_further_ahead(&entries, LockMode::Delete).await?)
 }
 
-/// [`Departure::check`]. If the conditions name the row by one of its keys, a second run must not take another row for it.
-pub async fn has_left(
+/// [`View::follow`], which leaves the new key in the slots.
+pub async fn follow(
     of: &TableSlots,
-    at: &RowKey,
-    conditions: &[Expr],
-    run: &Run<'_>,
-) -> Result<bool> {
-    let table = run.holder(of);
-    let is_named_by = |columns: &[u16]| {
-        let is_one = |slot| columns.iter().any(|&column| of.column(column) == slot);
-        conditions.iter().any(|it| it.reads(is_one))
-    };
-    let outcome = Departure::check(run.view(), table, at).await;
-    if outcome.as_ref().is_err_and(|error| error.engine == Some(EngineError::RowMoved)) {
-        if is_named_by(table.key_columns()) {
-            run.view().note_moved(at);
-        }
-        for index in table.indexes.iter().filter(|it| it.unique && is_named_by(&it.reads)) {
-            if Box::pin(may_have_changed_hands(table, index, at, run.view())).await? {
-                return Err(EngineError::ConcurrentUpdate.into());
-            }
-        }
+    from: (RowKey, Locked),
+    mode: LockMode,
+    wait: WaitPolicy,
+    run: &mut Run<'_>,
+) -> Result<Option<(RowKey, Locked)>, EngineError> {
+    let found = run.view().follow(from, mode, wait).await?;
+    if let Some((at, _)) = &found {
+        run.note_key(of, &at.key);
+        let written = run.view().newer_version(at).map(|it| it.changed);
+        run.followed.retain(|it| it.0 != of.key());
+        run.followed.push((of.key(), written));
     }
-    outcome
-}
-
-/// For a row that has moved from `at`: whether another may now have its key in a unique index. Nothing tells
-/// where it went, so only one that has moved too, and differs in nothing but the primary key, is taken for it.
-async fn may_have_changed_hands(
-    table: &Table,
-    index: &Index,
-    at: &RowKey,
-    view: &View,
-) -> Result<bool> {
-    let (Some(columns), Some(seen)) = (index.plain_columns(), view.get(at).await?) else {
-        return Ok(true);
-    };
-    let (mut old, mut new) = (Vec::new(), Vec::new());
-    table.decode_row(&seen, &mut old)?;
-    let parts = Vec::from_iter(columns.iter().map(|&column| old[usize::from(column)].clone()));
-    let entry = RowKey { tree: index.tree, key: index.entry(table, &parts, &at.key)?.key };
-    let latest = view.transaction().latest_view();
-    let Some(found) = latest.get(&entry).await? else { return Ok(false) };
-    let holder = RowKey { tree: at.tree, key: Index::table_key_of(&entry.key, &found)?.into() };
-    let Some(row) = latest.get(&holder).await? else { return Ok(true) };
-    if !view.has_moved_to(at, &holder).await? {
-        return Ok(true);
-    }
-    table.decode_row(&row, &mut new)?;
-    let mut others = table.live_columns().filter(|it| !table.key_columns().contains(&it.0));
-    Ok(others.any(|(column, _)| old[usize::from(column)] != new[usize::from(column)]))
+    Ok(found)
 }
 
 /// Whether conditions still hold of rows that others have changed. A row's key serves as its `ctid`,
@@ -626,14 +616,14 @@ pub fn current_key(of: &TableSlots, run: &Run<'_>) -> Result<RowKey> {
     Ok(RowKey { tree: run.holder(of).tree, key: run.slots[of.key().0].as_bytes()?.into() })
 }
 
-async fn lock_row(target: &LockTarget, at: &RowKey, run: &Run<'_>) -> Result<Option<Locked>> {
-    run.view().lock_for_client(at, target.mode, target.wait).await.map_err(|error| match error {
+fn lock_error(target: &LockTarget, error: EngineError) -> SqlError {
+    match error {
         EngineError::WouldWait => {
             let name = &target.of.table.name;
             sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{name}\"")
         }
         other => SqlError::from(other),
-    })
+    }
 }
 
 /// The columns of a lock's target that anything reads. WHERE CURRENT OF reads those of the key.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidepool_base::Key;
+use tidepool_catalog::Departure;
 use tidepool_txn::{
     EngineError, Isolation, LockMode, LockUse, Locked, RowKey, Source, View, WaitPolicy,
 };
@@ -11,7 +12,7 @@ use tidepool_types::{Result, Value, sql_error};
 use super::budget::Reservation;
 use super::counter::Counters;
 use super::delegating::{Delegating, Fed, Piece, is_fed_whole_rows, may_be_large, source_of};
-use super::lock::{LockRows, current_key, has_left, load, recheck};
+use super::lock::{LockRows, current_key, follow, load, recheck};
 use super::operator::{Cursor, Operator};
 use super::rows::{blank, recycle};
 use super::run::Run;
@@ -657,7 +658,7 @@ impl<'p> Writing<'p> {
         }
         for (mode, keys) in old_rows {
             host.transaction().lock_ahead(&keys, mode).await?;
-            let verdicts = tidepool_catalog::Departure::rule_out(run.view(), &keys).await?;
+            let verdicts = Departure::rule_out(run.view(), &keys).await?;
             let stayed = keys.into_iter().zip(verdicts).filter(|(_, [has_stayed, _])| *has_stayed);
             self.stayed.extend(stayed.map(|it| it.0));
         }
@@ -699,14 +700,19 @@ impl<'p> Writing<'p> {
                 Some(_) => LockMode::Delete,
             };
             let at = current_key(of, run)?;
-            match run.view().lock(&at, mode, WaitPolicy::Wait).await? {
-                Some(Locked { changed: true, .. })
-                    if !is_newest
-                        && !self.stayed.remove(&at)
-                        && Box::pin(has_left(of, &at, &merge.on, run)).await? =>
-                {
-                    matched = false;
-                }
+            let mut locked = run.view().lock(&at, mode, WaitPolicy::Wait).await?;
+            if let Some(found) = locked.take_if(|it| !is_newest && run.view().may_have_left(&at, it) && !self.stayed.remove(&at))
+            {
+                locked = match Box::pin(Departure::check(run.view(), run.holder(of), &at)).await? {
+                    None => Some(found),
+                    Some(Departure::Deleted) => None,
+                    Some(Departure::Moved) => {
+                        let following = follow(of, (at, found), mode, WaitPolicy::Wait, run);
+                        Box::pin(following).await?.map(|it| it.1)
+                    }
+                };
+            }
+            match locked {
                 Some(Locked { rewritten: true, .. }) => {
                     return Err(sql_error!(
                         CARDINALITY_VIOLATION,

@@ -47,6 +47,8 @@ pub struct Run<'p> {
     pub first_fetch_rows: usize,
     /// How many of [`Program::locking_parts`] have not begun.
     pub locks_to_come: usize,
+    /// The slots of keys to which it has followed its current rows, each with when the row there was written.
+    pub followed: Vec<(Slot, Option<tidepool_base::Timestamp>)>,
     /// How many of them may have passed over a row because of the snapshot.
     pub parts_tied_to_snapshot: usize,
     pub listings: Vec<super::lock_listed::Listing<'p>>,
@@ -130,6 +132,7 @@ impl<'p> Run<'p> {
             is_read_in_part: false,
             first_fetch_rows: 0,
             locks_to_come: 0,
+            followed: Vec::new(),
             parts_tied_to_snapshot: 0,
             listings: Vec::new(),
             is_deep: nodes > MAX_SHALLOW_NODES,

@@ -14,8 +14,6 @@ use crate::expr::Expr;
 #[derive(Default)]
 pub(crate) struct Turns {
     locks: Vec<Vec<(RowKey, LockMode)>>,
-    /// The rows with unique keys that get another primary key, each with its turn.
-    moves: Vec<(usize, RowKey)>,
 }
 
 impl TableLayout {
@@ -86,9 +84,6 @@ impl Turns {
         if before != after {
             locks.push((at.clone(), LockMode::Delete));
         }
-        if is_moving && new.is_some() && before.len() > 1 {
-            self.moves.push((turn, at.clone()));
-        }
         // Each entry names its row's key.
         for (old, new) in before.into_iter().zip(after).filter(|it| is_moving || it.0 != it.1) {
             let new = new.filter(|it| {
@@ -113,12 +108,6 @@ impl Turns {
 
     /// See [`Transaction::lock_in_turn`].
     pub async fn lock(&self, transaction: &Transaction) -> Result<usize> {
-        let served = transaction.lock_in_turn(&self.locks).await?;
-        let moves = self.moves.iter().filter(|it| it.0 < served);
-        let moving = Vec::from_iter(moves.map(|it| it.1.clone()));
-        if !moving.is_empty() {
-            transaction.prepare_moves(&moving).await?;
-        }
-        Ok(served)
+        Ok(transaction.lock_in_turn(&self.locks).await?)
     }
 }

@@ -409,19 +409,14 @@ impl TableWriter {
             }
             Some(key) => {
                 host.transaction().lock_newest(&at, LockMode::Delete).await?;
-                let mut unique = table.indexes.iter().filter(|index| index.unique).peekable();
-                let keeps_unique_keys = unique.peek().is_some()
-                    && !unique.any(|index| index.reads.iter().any(differs))
-                    && host.transaction().has_kept_unique_keys(&at);
-                self.depart(host, &at, Departure::Moved).await?;
+                Departure::Moved.write(host.transaction(), table, &at)?;
+                host.transaction().note_move(&at, &key);
                 if table.partition.is_some() {
                     let to = RowKey { tree: table.tree, key: key.clone() };
                     host.transaction().note_new_key(&at, to)?;
                 }
                 let key = Box::pin(self.claim_key(host, key, new)).await?;
-                if keeps_unique_keys {
-                    host.transaction().note_arrival(&RowKey { tree: table.tree, key });
-                }
+                host.transaction().note_arrival(&RowKey { tree: table.tree, key });
             }
         }
         for (position, index) in table.indexes.iter().enumerate() {
@@ -472,7 +467,7 @@ impl TableWriter {
             }
             Box::pin(self.expect_unchanged(host, &at, step)).await?;
         }
-        self.depart(host, &at, departure).await?;
+        departure.write(host.transaction(), &self.layout.table, &at)?;
         let indexes = &self.layout.table.indexes;
         for index in (0..indexes.len()).filter(|&at| indexes[at].upkeep != Upkeep::Nothing) {
             if let Some(tree) = self.layout.table.indexes[index].reverse_tree {
@@ -485,15 +480,6 @@ impl TableWriter {
         }
         let old = Version::new(&at, old);
         self.written(host, Event::Delete, Some(old), None).await.map(|()| true)
-    }
-
-    async fn depart(&self, host: &dyn Host, at: &RowKey, departure: Departure) -> Result<()> {
-        let table = &self.layout.table;
-        departure.write(host.transaction(), table, at)?;
-        if departure == Departure::Moved && table.indexes.iter().any(|index| index.unique) {
-            Box::pin(host.transaction().note_move(at)).await?;
-        }
-        Ok(())
     }
 
     /// For after a trigger or function has run, which could have written the row itself since `step`.

@@ -29,8 +29,8 @@ pub(super) fn intent_of(change: &Change) -> Option<&Row> {
 
 /// The mark that a write leaves beside an earlier one, which is no row. See [`RowKey::marked`].
 pub(super) fn mark_of((_, row, change): &LoggedChange, earlier: &RowKey) -> Option<u8> {
-    let (mark, key) = row.key.split_last().filter(|_| matches!(change, Change::Delete))?;
-    (row.tree == earlier.tree && *key == *earlier.key).then_some(*mark)
+    let mark = *row.key.strip_prefix(&earlier.key[..])?.first()?;
+    (row.tree == earlier.tree && matches!(change, Change::Delete)).then_some(mark)
 }
 
 impl<'a> Images<'a> {

@@ -48,14 +48,13 @@ pub enum Cause {
     Cascade,
     NewDefinition,
     Rebuild,
-    MovedRow,
     Recovery,
     Deadlock,
     GuardAfterWait,
 }
 
 impl Cause {
-    pub const ALL: [Cause; 12] = {
+    pub const ALL: [Cause; 11] = {
         use Cause::*;
         [
             TakenKey,
@@ -66,7 +65,6 @@ impl Cause {
             Cascade,
             NewDefinition,
             Rebuild,
-            MovedRow,
             Recovery,
             Deadlock,
             GuardAfterWait,
@@ -89,7 +87,6 @@ impl Cause {
             Cause::Cascade | Cause::Recovery => &[DOUBLE],
             Cause::NewDefinition => &[CREDIT, "INSERT INTO cards VALUES (fee(), 2)"],
             Cause::Rebuild => &["UPDATE accounts SET n = n + rate()"],
-            Cause::MovedRow => &["UPDATE accounts SET n = n + 5 WHERE name = 'ann'"],
             Cause::Deadlock => &[
                 "SELECT n + rate() FROM accounts WHERE id = 1 AND pg_advisory_xact_lock(1)::text = ''",
             ],
@@ -107,7 +104,6 @@ impl Cause {
             Cause::Rebuild => {
                 ("BEGIN; ALTER TABLE rates ALTER percent TYPE int USING percent + 0", "COMMIT")
             }
-            Cause::MovedRow => ("BEGIN; UPDATE accounts SET id = 3 WHERE id = 1", "COMMIT"),
             Cause::Recovery | Cause::GuardAfterWait => (HOLD, "ROLLBACK"),
             Cause::Deadlock => ("BEGIN; LOCK rates", "LOCK accounts; COMMIT"),
             _ => return None,
@@ -126,7 +122,6 @@ impl Cause {
             Cause::Cascade => "rerun_after_a_cascade",
             Cause::NewDefinition => "rerun_after_new_definitions",
             Cause::Rebuild => "rerun_after_a_rebuild",
-            Cause::MovedRow => "rerun_after_a_moved_row",
             Cause::Recovery => "rerun_after_a_recovery",
             Cause::Deadlock => "rerun_after_a_deadlock",
         }
@@ -135,7 +130,7 @@ impl Cause {
     /// The error that the documents allow where there can be no second run. A wrong premise never reaches a client.
     pub fn error(self) -> Option<&'static str> {
         match self {
-            Cause::Rebuild | Cause::MovedRow | Cause::Recovery => Some("ERROR 40001"),
+            Cause::Rebuild | Cause::Recovery => Some("ERROR 40001"),
             Cause::Deadlock => Some("ERROR 40P01"),
             _ => None,
         }
