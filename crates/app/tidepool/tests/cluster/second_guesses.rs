@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidepool_testbed::{Cluster, RawClient};
+use tidepool_testbed::{Cluster, RawClient, eventually};
 
 use crate::snapshots::{clients, run, value};
 use crate::{TIDEPOOL, words};
@@ -42,6 +42,13 @@ fn transfer(client: &mut RawClient, statements: &[&str]) -> Vec<String> {
     let is_silent = client.sync().send().is_silent_for(Duration::from_secs(20));
     assert!(!is_silent, "{statements:?} waits");
     client.lines()
+}
+
+fn send_and_wait(client: &mut RawClient, statements: &[&str], watcher: &mut RawClient) {
+    statements.iter().for_each(|statement| _ = client.extended(statement));
+    let waits = format!("SELECT pg_blocking_pids({}) <> '{{}}'", client.process_id());
+    client.sync().send();
+    eventually("it waits", || value(watcher, &waits) == "t");
 }
 
 /// An open sharer stands for a crowd: whoever wants one of its rows alone waits for good.
@@ -122,6 +129,39 @@ fn a_second_guess_waits_for_the_holder_of_an_earlier_row_and_sees_its_work() {
         assert!(payer.is_silent_for(Duration::from_millis(100)), "{mishap}");
         run(&mut holder, &format!("{cure}; COMMIT"));
         assert_eq!(payer.lines(), ["UPDATE 1", answer]);
+    }
+}
+
+#[test]
+fn a_debit_waits_for_whoever_could_fund_it() {
+    let cluster = bank();
+    let [mut holder, mut payer, _] = clients(&cluster);
+    let credit = "UPDATE accounts SET n = n + 500 WHERE id = 2";
+    let deferred = format!("SET LOCAL tidepool.increments = deferred; {credit}");
+    for funding in [credit, &deferred, "UPDATE accounts SET n = 510 WHERE id = 2"] {
+        for statements in [&[MISHAPS[1].0][..], &[CREDIT, MISHAPS[1].0]] {
+            run(&mut holder, &format!("BEGIN; {funding}"));
+            send_and_wait(&mut payer, statements, &mut holder);
+            run(&mut holder, "COMMIT");
+            assert_eq!(payer.lines().pop().unwrap(), "UPDATE 1", "{funding}");
+        }
+    }
+}
+
+#[test]
+fn a_row_that_was_missing_before_a_wait_is_not_found_after_it() {
+    let cluster = bank();
+    let [mut holder, mut payer, _] = clients(&cluster);
+    for waiting in [
+        "UPDATE capped SET n = n + 1 WHERE id = 1",
+        "UPDATE capped SET n = 2 * n WHERE id = 1",
+        "UPDATE capped SET n = n + 1",
+    ] {
+        run(&mut holder, "DELETE FROM accounts WHERE id = 9");
+        run(&mut holder, "BEGIN; SELECT FROM capped FOR UPDATE");
+        send_and_wait(&mut payer, &[CREDIT, MISSING, waiting], &mut holder);
+        run(&mut holder, "INSERT INTO accounts VALUES (9, 0); COMMIT");
+        assert_eq!(payer.lines(), ["UPDATE 1", "UPDATE 0", "UPDATE 1"], "{waiting}");
     }
 }
 

@@ -81,8 +81,8 @@ impl Transaction {
     /// For a rerun point before its beginning. If the second run is to keep the locks, this becomes that run's
     /// transaction, and says so. Otherwise it must end. It has no views by now.
     pub async fn start_over(&self) -> bool {
-        let has_locked_missing = self.state().attempt.rank_notes.has_locked_missing;
-        if has_locked_missing || Box::pin(self.keep_awaited_locks()).await.is_err() {
+        let has_locked_findings = self.state().attempt.rank_notes.has_locked_findings;
+        if has_locked_findings || Box::pin(self.keep_awaited_locks()).await.is_err() {
             return false;
         }
         let shared = self.state().shared_rows();

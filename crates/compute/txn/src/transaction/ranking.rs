@@ -96,7 +96,7 @@ pub(super) struct RankNotes {
     watch: Option<Watch>,
     pub has_shared: bool,
     /// It has locks of which no slot knows (`second_guess.rs`), so no second run may inherit any.
-    pub has_locked_missing: bool,
+    pub has_locked_findings: bool,
 }
 
 impl State {

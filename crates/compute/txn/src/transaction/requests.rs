@@ -112,6 +112,9 @@ impl Transaction {
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;
         self.keep_to_rank(&request)?;
+        if self.state().would_outwait_findings(&request) {
+            return Err(self.fail(EngineError::Rerun));
+        }
         let is_interruptible = !matches!(
             request,
             Request::Unlock(_)

@@ -8,21 +8,25 @@
 //! | A row exists | It has been missing since the transaction began | the commit, or [`Transaction::verify_for_rollback`] |
 //! | A key is free | It has a row | the latter, since that is an error |
 //! | A row admits an increment | The same guards fail as on the version that it has glanced at | the latter |
+//! | A row's CHECK admits it | The same, however the row's writers end | the latter, which waits for any who could mend that |
 //!
 //! Nor does an attempt that is about to roll back need its rows to itself. It verifies its premises as a commit would, by sharing them.
 //!
 //! **Invariant.** An attempt that has a *finding* is unverified, and only those two can verify it. A row that it has glanced
 //! at is not written without a lock or a premise. All else ends in a run without premises.
+//!
+//! **Invariant.** No one is told that a run waits which may yet be repeated for a finding. So one that has a finding asks for no
+//! lock from which it can't be sent back, and one with suspects that is sent back guesses no more.
 
 use std::rc::Rc;
 
-use tidepool_base::{Edit, Increment, Row, Shortcut, mark, planted};
+use tidepool_base::{Edit, Guard, Increment, Row, Shortcut, mark, planted};
 
 use super::draws::DrawingHabit;
 use super::ranking::Ranking;
 use super::settling::Sequel;
 use super::{Result, Source, State, Transaction};
-use crate::{EngineError, LockMode, Premise, Reply, Request, RowKey};
+use crate::{EngineError, LockMode, Premise, Reply, Request, RowKey, WaitPolicy};
 
 /// Each may cost a run.
 const MOST_SUSPECTS: usize = 4;
@@ -55,7 +59,7 @@ struct Unfit {
 #[derive(Default)]
 pub(super) struct Sightings {
     /// Good until the next request.
-    pub latest: Option<Box<(RowKey, Option<Row>)>>,
+    pub latest: Option<Box<(RowKey, Option<Row>, Increment)>>,
     all: Vec<RowKey>,
 }
 
@@ -75,7 +79,41 @@ fn guards_on(row: &[u8], increment: &Increment) -> Option<Vec<bool>> {
     Some(increment.guards.iter().map(|guard| guard.holds(&edited)).collect())
 }
 
+/// One that adds nothing, and that only those rows admit which fail a bound of `increment`, as `row` does.
+fn opposite_of(increment: &Increment, row: &[u8]) -> Option<Increment> {
+    let edited = Edit::apply_all(&increment.edits, row)?;
+    let failed = increment.guards.iter().find(|guard| !guard.holds(&edited))?;
+    let edits = increment.edits.iter().filter(|edit| Some(edit.column()) == failed.column());
+    let added = edits.map(|edit| Some(edit.amount()?.units())).sum::<Option<i128>>()?;
+    let opposite = match *failed {
+        Guard::AtLeast { column, units } => {
+            Guard::AtMost { column, units: units.checked_sub(added)?.checked_sub(1)? }
+        }
+        Guard::AtMost { column, units } => {
+            Guard::AtLeast { column, units: units.checked_sub(added)?.checked_add(1)? }
+        }
+        Guard::Equals { .. } | Guard::NoWiderThan { .. } => return None,
+    };
+    opposite.holds(row).then(|| Increment { guards: vec![opposite], ..Increment::default() })
+}
+
 impl State {
+    /// Whether this request could be seen to wait, while a finding may yet turn out to be false.
+    #[inline]
+    pub(super) fn would_outwait_findings(&self, request: &Request) -> bool {
+        !self.attempt.premises.findings.is_empty()
+            && match request {
+                Request::Lock { wait, .. } => {
+                    matches!(wait, WaitPolicy::Wait | WaitPolicy::UnlessTaken)
+                }
+                request => matches!(request, Request::Reserve { .. } | Request::LockFirst { .. }),
+            }
+    }
+
+    pub(super) fn has_suspects(&self) -> bool {
+        self.attempt.gate.as_ref().is_some_and(|gate| !gate.suspects.borrow().rows.is_empty())
+    }
+
     #[inline]
     pub(super) fn is_suspect(&self, row: &RowKey) -> bool {
         self.attempt.gate.as_ref().is_some_and(|gate| {
@@ -191,14 +229,30 @@ impl Transaction {
                 }
             }
         }
-        state.attempt.sightings.latest = Some(Box::new((row.clone(), seen)));
+        state.attempt.sightings.latest = Some(Box::new((row.clone(), seen, increment.clone())));
         Ok(true)
     }
 
-    /// The row, which is not locked. A statement that writes it makes the transaction run again.
+    /// The row, which is not locked. A statement that it matches must call [`Self::assume_failure`].
     #[inline]
-    pub fn take_sighting(&self, row: &RowKey) -> Option<Option<Row>> {
-        self.state().attempt.sightings.latest.take().filter(|it| it.0 == *row).map(|it| it.1)
+    pub fn take_sighting(&self, row: &RowKey) -> Option<(Option<Row>, Increment)> {
+        let sighting = self.state().attempt.sightings.latest.take().filter(|it| it.0 == *row);
+        sighting.map(|it| (it.1, it.2))
+    }
+
+    /// For a statement that is about to fail on a row that it has only seen. It must wait for a writer who could mend that,
+    /// so it assumes that there is none, and says whether it could. If it writes the row after all, the transaction runs again.
+    pub fn assume_failure(&self, row: &RowKey, seen: &Row, increment: Increment) -> Result<bool> {
+        let state = &mut *self.usable_state()?;
+        let Some(opposite) = opposite_of(&increment, seen).filter(|_| state.may_assume_opposite(row))
+        else {
+            return Ok(false);
+        };
+        let position = state.buffer.touch(row)?;
+        state.assume(position, Premise::escrow(opposite));
+        let unfit = Unfit { row: row.clone(), guards: guards_on(seen, &increment), increment };
+        state.attempt.premises.findings.unfit = Some(Box::new(unfit));
+        Ok(true)
     }
 
     /// For a transaction that will be rolled back whole, and has yet to show its answers or its error. It verifies those if it can do that by
@@ -213,6 +267,8 @@ impl Transaction {
                 && state.failure.is_none()
                 && (premises.is_ahead_of_locks() || !premises.findings.is_empty())
                 && !premises.chain.is_involved()
+                // If a finding were false, the next run could not keep the place that this one has waited for.
+                && (premises.findings.is_empty() || !state.attempt.waits.has_assumed())
                 && state.may_lock_out_of_order()
                 && state.attempt.midway.is_none()
                 && !state.attempt.staging.is_staged();
@@ -221,6 +277,7 @@ impl Transaction {
             }
             // A second run that kept its reservations must first have those rows to itself.
             state.attempt.rank_notes.has_shared = true;
+            state.attempt.rank_notes.has_locked_findings = !premises.findings.is_empty();
             state.attempt.draws.habit().filter(|_| state.is_fit_to_rank())
         };
         mark!(rollback_shares_its_rows);
@@ -254,7 +311,6 @@ impl Transaction {
         let missing = |row: &RowKey| (row.clone(), LockMode::Share, Premise::Late);
         let missing =
             Vec::from_iter(self.state().attempt.premises.findings.missing.iter().map(missing));
-        self.state().attempt.rank_notes.has_locked_missing = !missing.is_empty();
         if !missing.is_empty()
             && self.request(Request::TryAcquire(missing)).await? == Reply::Refused
         {

@@ -241,6 +241,10 @@ impl Transaction {
 
     /// Its guesses were not at fault, so the second run may make some too.
     pub(super) fn send_back(&self, keys: usize) -> EngineError {
+        // Its keys are not those of a run that takes its locks.
+        if self.state().has_suspects() {
+            return self.fail(EngineError::Rerun);
+        }
         self.state().attempt.gate.iter().for_each(|gate| gate.sent_back_after.set(Some(keys)));
         self.fail(EngineError::Cascade)
     }

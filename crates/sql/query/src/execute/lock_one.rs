@@ -115,11 +115,13 @@ pub(super) async fn lock_if_matching(
     at: &RowKey,
     candidate: &mut impl Candidate,
 ) -> Result<Finding> {
-    if let Some(seen) = candidate.view().transaction().take_sighting(at) {
-        return Ok(match seen {
-            Some(seen) if Box::pin(candidate.matches(at, &seen)).await? => Finding::Row(seen),
-            _ => Finding::Nothing,
-        });
+    if let Some((seen, increment)) = candidate.view().transaction().take_sighting(at) {
+        let Some(seen) = seen else { return Ok(Finding::Nothing) };
+        if !Box::pin(candidate.matches(at, &seen)).await? {
+            return Ok(Finding::Nothing);
+        } else if candidate.view().transaction().assume_failure(at, &seen, increment)? {
+            return Ok(Finding::Row(seen));
+        }
     }
     let (target, view) = (&lock.targets[0], candidate.view());
     let is_read_committed = view.transaction().isolation() == Isolation::ReadCommitted;
