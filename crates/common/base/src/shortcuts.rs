@@ -129,9 +129,7 @@ shortcuts! {
     /// for seconds.
     LateInstalls = late_installs, ON, Live;
     /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does.
-    /// Beside missing rows or refused debits, busy rows keep up to twice their rate. It is off because such a run can lose its place in a
-    /// later row's queue. Turn it on once the cluster test `isolation` passes with it (journal/second-guesses.md).
-    SecondGuesses = second_guesses, OFF, Live;
+    SecondGuesses = second_guesses, ON, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

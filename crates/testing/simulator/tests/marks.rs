@@ -66,9 +66,7 @@ fn a_second_run_guesses_again_among_ranks() {
         "second_run_sees_a_guard_fail",
         "rollback_shares_its_rows",
     ] {
-        assert_reached(mark, |seed| {
-            Shape::draw(seed, None).with_ranks().with_shortcuts("second_guesses=on").unwrap()
-        });
+        assert_reached(mark, |seed| Shape::draw(seed, None).with_ranks());
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidepool_testbed::{Cluster, RawClient, eventually};
 
 use crate::snapshots::{clients, run, value};
-use crate::{TIDEPOOL, words};
+use crate::start;
 
 const BANK: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0));
@@ -30,8 +30,7 @@ const MISHAPS: [(&str, &str); 6] = [
 ];
 
 fn bank() -> Cluster {
-    let shortcuts = [("TIDEPOOL_SHORTCUTS", "second_guesses=on")];
-    let cluster = Cluster::start_in(&shortcuts, TIDEPOOL, &words("--nodes 3 --threads 1"));
+    let cluster = start("--nodes 3 --threads 1");
     cluster.connect(0).batch_execute(BANK).unwrap();
     cluster
 }

@@ -106,7 +106,8 @@ impl View {
     /// What has become of the row that came to this locked key then. `None` if it is still there.
     async fn departure_after(&self, row: &RowKey, arrival: Moment) -> Result<Option<Forward>> {
         let marks = [RowKey::MOVED, RowKey::DELETED, RowKey::EMIGRATED, RowKey::UNTRACED];
-        let written = self.transaction().last_written(marks.map(|it| row.marked(it)).into()).await?;
+        let written =
+            self.transaction().last_written(marks.map(|it| row.marked(it)).into()).await?;
         let [moved, deleted, emigrated, untraced] = written[..] else { unreachable!("one each") };
         let forwards = self.forwards_from(row).await?;
         if (emigrated, Step::MAX) > arrival {

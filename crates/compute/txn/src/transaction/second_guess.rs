@@ -244,7 +244,8 @@ impl Transaction {
     /// so it assumes that there is none, and says whether it could. If it writes the row after all, the transaction runs again.
     pub fn assume_failure(&self, row: &RowKey, seen: &Row, increment: Increment) -> Result<bool> {
         let state = &mut *self.usable_state()?;
-        let Some(opposite) = opposite_of(&increment, seen).filter(|_| state.may_assume_opposite(row))
+        let Some(opposite) =
+            opposite_of(&increment, seen).filter(|_| state.may_assume_opposite(row))
         else {
             return Ok(false);
         };

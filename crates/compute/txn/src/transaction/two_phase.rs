@@ -90,7 +90,8 @@ impl Transaction {
     /// Takes the locks that a commit would have claimed, such as those of index entries, and returns the writes.
     async fn lock_all_writes(&self) -> Result<Vec<(RowKey, Change)>> {
         let events = self.usable_state()?.buffer.events.to_blocks();
-        let (mut writes, required) = std::mem::take(&mut self.usable_state()?.buffer).into_commit(self.0.id);
+        let (mut writes, required) =
+            std::mem::take(&mut self.usable_state()?.buffer).into_commit(self.0.id);
         assert!(required.is_empty(), "all premises are verified");
         writes.extend(self.state().spill.as_ref().map(|spill| spill.outcome()));
         // By that the change feed tells it from one that was prepared before format 12, and could record no events.

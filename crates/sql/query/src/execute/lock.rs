@@ -341,7 +341,8 @@ impl<'p> LockRows<'p> {
         let table = run.holder(&self.lock.targets[number].of);
         let is_empty = locked.row.is_none();
         // A row that has moved away can't match a condition on its whole key.
-        let is_gone = is_empty && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
+        let is_gone =
+            is_empty && self.lock.only_row.as_ref().is_some_and(|row| row.index.is_none());
         let is_settled = (self.ruled_out.get(number))
             .is_some_and(|all| all[self.position - 1][usize::from(is_empty)]);
         if !locked.changed || !(is_gone || is_settled) {
