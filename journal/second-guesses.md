@@ -55,7 +55,7 @@ All then go through chains, so there a few still slow the rest.
 These still have their rows to themselves: an error that a handler or a savepoint catches, a row that is sought by another unique key and is missing, a commit after a guard has failed behind an earlier increment,
 and a debit that is refused after the draw. In a chain, every failure still makes its followers run again.
 
-## Why it is off
+## Why it was off
 
 It was on for a short while, and the cluster test `isolation::the_scripts_come_out_as_on_postgres` then failed each time, in one of two scripts. It passes with the switch off. The racing cases above had looked at answers, and not at the order of waiters.
 
@@ -64,3 +64,25 @@ It was on for a short while, and the cluster test `isolation::the_scripts_come_o
 - `unlike/stricter.txt`: a debit failed at once on the committed row, though an open credit would have funded it. PostgreSQL does the same, but tidepool has always waited, and programs may count on that.
 
 A second run should assume again only what it will not have to wait for, and a glance should see an open writer.
+
+## Mended, and on
+
+| Fault | Fix |
+|---|---|
+| The waiter lost its place. A run that is sent back says after how many keys it expects the wait, and a glance touches no key. So, by reading, the third run went ahead again. | A run with suspects that is sent back guesses no more. |
+| The debit did not wait. | A statement that is about to fail on a row that it has only seen reserves the *opposite* increment: one that adds nothing, and fits only while the bound fails. The row's owner then waits for exactly those who could fund the debit. A guard in WHERE needs none, since PostgreSQL does not wait there either. |
+| New, and a wrong answer: a run assumed that a row was missing, and then waited in plain sight for another row or a table. If the holder inserted the row, the third run found it. | A run with a finding asks for no lock from which it can't be sent back. It runs again at once, without premises. |
+| By reading: a rollback with a finding from after a wait gave up its place if the finding was false. | It does not share its rows then. |
+
+| Option that was not taken | Why |
+|---|---|
+| Name no suspect if any row of the request was busy | Each run that assumes nothing makes its rows busy, so the collapse would feed itself. Reasoned. |
+| Peek at the debit's row in place of the glance | A busy payer always has a sharer, which a peek can't tell from an open writer. Reasoned. |
+
+The benchmark `mishaps` again, with the dev profile on 3x1, 150 clients and round trips of 20 ms. Each figure is one run of 10 s on a crowded machine whose host kept 12 to 21%, so only the direction counts. Every audit passed.
+
+| A tenth of the transfers have | A second (p99 in ms) | With `second_guesses` off |
+|---|---|---|
+| A missing account | 1,136 (566) | 801 (1,014) |
+| An overdraft | 1,131 (399) | 871 (480) |
+| A ROLLBACK | 1,270 (145) | 776 (1,114) |

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 953: 924 fixed, 9 refused, 7 left, 13 no bug.
+Of 956: 927 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -439,17 +439,20 @@ Of 953: 924 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
 | wrong | [A taker whose commit failed, or whose client hung up, freed its rows one by one](failed-taker-freed-its-rows-one-by-one.md) | fixed |
+| wrong | [A false premise outlasted a wait for a table](false-premise-outlasts-a-wait-for-a-table.md) | fixed |
 | wrong | [A cursor with FOR KEY SHARE omitted a row](key-share-cursor-omitted-a-row.md) | fixed |
 | wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
 | wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A transfer that was about to fail got 40P01 beside DDL](rollback-bequeaths-shared-rows.md) | fixed |
+| wrong | [A second guess found a row that was inserted during its wait](second-guess-outwaits-its-finding.md) | fixed |
 | wrong | [A statement that had waited ran again for a later one, and took other rows](second-run-forgets-the-wait.md) | fixed |
 | wrong | [SKIP LOCKED and NOWAIT missed a change since the snapshot](skip-locked-missed-a-change.md) | fixed |
 | wrong | [A taker passed the row of a taker that had ended](taker-passed-an-ended-takers-row.md) | fixed |
 | wrong | [A holder of advisory locks was told only to retry](unconfirmed-holder-was-told-to-retry.md) | fixed |
 | wrong | [A waiter whose row had moved to another partition got no error](waiter-for-a-moved-row-got-no-error.md) | fixed |
+| wrong | [A statement that had waited for a row with a new key ran again, as if it had come later](waiter-for-a-new-key-ran-again.md) | fixed |
 | wrong | [A request that waited for a row ran as if it had arrived later](waiter-ran-as-if-it-came-later.md) | fixed |
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |

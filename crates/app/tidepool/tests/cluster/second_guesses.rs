@@ -151,17 +151,28 @@ fn a_debit_waits_for_whoever_could_fund_it() {
 fn a_row_that_was_missing_before_a_wait_is_not_found_after_it() {
     let cluster = bank();
     let [mut holder, mut payer, _] = clients(&cluster);
-    for waiting in [
-        "UPDATE capped SET n = n + 1 WHERE id = 1",
-        "UPDATE capped SET n = 2 * n WHERE id = 1",
-        "UPDATE capped SET n = n + 1",
+    let (row, table) = ("SELECT FROM capped FOR UPDATE", "LOCK capped");
+    for (hold, waiting) in [
+        (row, "UPDATE capped SET n = n + 1 WHERE id = 1"),
+        (row, "UPDATE capped SET n = 2 * n WHERE id = 1"),
+        (row, "UPDATE capped SET n = n + 1"),
+        (table, "UPDATE capped SET n = n + 1 WHERE id = 1"),
+        (table, "UPDATE capped SET n = n + 1"),
     ] {
         run(&mut holder, "DELETE FROM accounts WHERE id = 9");
-        run(&mut holder, "BEGIN; SELECT FROM capped FOR UPDATE");
+        run(&mut holder, &format!("BEGIN; {hold}"));
         send_and_wait(&mut payer, &[CREDIT, MISSING, waiting], &mut holder);
         run(&mut holder, "INSERT INTO accounts VALUES (9, 0); COMMIT");
-        assert_eq!(payer.lines(), ["UPDATE 1", "UPDATE 0", "UPDATE 1"], "{waiting}");
+        assert_eq!(payer.lines(), ["UPDATE 1", "UPDATE 0", "UPDATE 1"], "{hold}; {waiting}");
     }
+}
+
+#[test]
+fn a_duplicate_does_not_wait_for_the_table_of_a_later_statement() {
+    let cluster = bank();
+    let [mut holder, mut payer, _] = clients(&cluster);
+    run(&mut holder, "BEGIN; LOCK entries IN EXCLUSIVE MODE");
+    assert_eq!(transfer(&mut payer, &[MISHAPS[2].0, DRAW]), ["ERROR 23505"]);
 }
 
 #[test]

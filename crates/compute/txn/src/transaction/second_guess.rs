@@ -106,6 +106,7 @@ impl State {
                 Request::Lock { wait, .. } => {
                     matches!(wait, WaitPolicy::Wait | WaitPolicy::UnlessTaken)
                 }
+                Request::TableLock { wait, .. } => *wait,
                 request => matches!(request, Request::Reserve { .. } | Request::LockFirst { .. }),
             }
     }

@@ -8,6 +8,9 @@ use tidepool_base::{Increment, Timestamp};
 use super::{Result, State, Transaction};
 use crate::{EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey};
 
+/// The rows may be wide.
+const MOST_GLIMPSES: usize = 16;
+
 /// What comes after the assumptions are settled.
 #[derive(PartialEq, Eq)]
 pub(super) enum Sequel {
@@ -30,6 +33,31 @@ pub(super) struct Wanted {
 }
 
 impl Transaction {
+    /// Comes before a wait for a table, after which a premise that is false by now might hold. To lock their rows would
+    /// make a queue at each busy one whenever DDL closes a table.
+    pub(super) async fn glimpse_premises(&self) -> Result<()> {
+        let (rows, premises): (Vec<_>, Vec<_>) = {
+            let State { attempt, buffer, .. } = &*self.state();
+            if !attempt.premises.has_rows() || attempt.is_in_chain() {
+                return Ok(());
+            }
+            let slots = attempt.premises.rows().iter().map(|&position| &buffer.slots()[position]);
+            slots.take(MOST_GLIMPSES).map(|it| (it.row.clone(), it.premise.clone())).unzip()
+        };
+        let Reply::Rows(rows) = self.request(Request::Glimpse(rows)).await? else {
+            unreachable!("a read brings rows")
+        };
+        let all_hold = premises.iter().zip(rows).all(|(premise, row)| match premise {
+            Some(Premise::Absent | Premise::Late) => row.is_none(),
+            Some(Premise::Present) => row.is_some(),
+            Some(Premise::Allows { increment, .. }) => {
+                row.is_some_and(|row| increment.apply(&row).is_some())
+            }
+            _ => true,
+        });
+        if all_hold { Ok(()) } else { Err(self.fail(EngineError::Rerun)) }
+    }
+
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
         if sequel != Sequel::Rollback && self.state().attempt.premises.findings.has_unfit() {

@@ -67,6 +67,9 @@ impl Transaction {
         if self.usable_state()?.table_locks.include(table_lock, mode) {
             return Ok(self.0.engine.schema_version());
         }
+        if wait {
+            Box::pin(self.glimpse_premises()).await?;
+        }
         match self.request(Request::TableLock { table_lock, mode, wait }).await? {
             Reply::Entered(version) => {
                 if mode != TableLockMode::Shared

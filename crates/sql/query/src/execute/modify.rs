@@ -701,8 +701,9 @@ impl<'p> Writing<'p> {
             };
             let at = current_key(of, run)?;
             let mut locked = run.view().lock(&at, mode, WaitPolicy::Wait).await?;
-            if let Some(found) = locked.take_if(|it| !is_newest && run.view().may_have_left(&at, it) && !self.stayed.remove(&at))
-            {
+            if let Some(found) = locked.take_if(|it| {
+                !is_newest && run.view().may_have_left(&at, it) && !self.stayed.remove(&at)
+            }) {
                 locked = match Box::pin(Departure::check(run.view(), run.holder(of), &at)).await? {
                     None => Some(found),
                     Some(Departure::Deleted) => None,

@@ -238,14 +238,14 @@ fn nor_does_a_rehearsal_a_failed_predecessor_or_ddl() {
 #[test]
 fn an_abort_is_hidden_whole_or_reported() {
     play_and_expect(
-        &Cause::ALL[7..11],
+        &Cause::ALL[7..10],
         &[&UNDONE[..], &IN_MIDWAY, &["rerun_meets_a_spill"]].concat(),
     );
 }
 
 #[test]
 fn nor_does_a_wrong_premise_after_a_wait() {
-    play_and_expect(&Cause::ALL[11..], &[&UNDONE[..], &IN_MIDWAY].concat());
+    play_and_expect(&Cause::ALL[10..], &[&UNDONE[..], &IN_MIDWAY].concat());
 }
 
 #[test]
