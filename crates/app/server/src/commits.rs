@@ -44,10 +44,10 @@ impl Logs {
         let own = view.members.iter().map(|member| read_member(operator, member, after, watermark));
         // Former members committed only in earlier epochs.
         let former = view.former.iter().filter(|_| after.epoch() < view.epoch);
-        let former = former.map(|&log| read_former(operator, log));
-        let (own, former) = tokio::try_join!(try_join_all(own), try_join_all(former))?;
+        let former = read_former(operator, former.copied().collect());
+        let (own, former) = tokio::try_join!(try_join_all(own), former)?;
         let through = own.iter().map(|it| it.through).fold(watermark, Timestamp::min);
-        let entries = own.into_iter().chain(former).flat_map(|it| it.entries).collect();
+        let entries = own.into_iter().flat_map(|it| it.entries).chain(former).collect();
         Ok(Logs { after, through, entries })
     }
 
@@ -156,7 +156,8 @@ async fn read_member(
         let excerpt = operator.log_excerpt(member, after, log.through, from).await?;
         let mut shelved = excerpt.shelved;
         while !shelved.is_empty() {
-            let stores = stores.get_or_insert_with(|| StoreLinks::connect(operator));
+            let stores =
+                stores.get_or_insert_with(|| StoreLinks::to_log(operator, member.incarnation));
             let (entries, rest) =
                 stores.read_log(member.incarnation, shelved.clone(), PATIENCE).await?;
             shelved.start += entries.len() as u64;
@@ -171,23 +172,31 @@ async fn read_member(
     Ok(log)
 }
 
-/// All untrimmed entries of a node that is no longer a member, read as in a recovery. A log that has been retired has none.
-async fn read_former(operator: &Operator, log: Incarnation) -> Result<OneLog, ServerError> {
+/// All untrimmed entries of shards that are no longer members, read as in a recovery. A log that has been retired has none.
+/// A seal needs links to all stores, so they share those.
+async fn read_former(
+    operator: &Operator,
+    logs: Vec<Incarnation>,
+) -> Result<Vec<Bytes>, ServerError> {
+    let (mut all_entries, mut unread) = (Vec::new(), logs.len());
+    if unread == 0 {
+        return Ok(all_entries);
+    }
     let mut stores = StoreLinks::connect(operator);
-    let mut all_entries = Vec::new();
-    stores.command(StorageCommand::Seal { log });
-    loop {
-        let next = match stores.next_event(PATIENCE).await? {
-            StorageEvent::Sealed { .. } => Some(0),
-            StorageEvent::LogRead { entries, next, .. } => {
+    logs.into_iter().for_each(|log| stores.command(StorageCommand::Seal { log }));
+    while unread > 0 {
+        let (log, next) = match stores.next_event(PATIENCE).await? {
+            StorageEvent::Sealed { log } => (log, Some(0)),
+            StorageEvent::LogRead { log, entries, next } => {
                 all_entries.extend(entries.into_iter().map(thinned));
-                next
+                (log, next)
             }
             other => unreachable!("a reader of logs was told {other:?}"),
         };
-        let Some(from) = next else {
-            return Ok(OneLog { through: Timestamp::MAX, entries: all_entries });
-        };
-        stores.command(StorageCommand::ReadLog { log, from });
+        match next {
+            Some(from) => stores.command(StorageCommand::ReadLog { log, from }),
+            None => unread -= 1,
+        }
     }
+    Ok(all_entries)
 }

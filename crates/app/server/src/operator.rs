@@ -23,8 +23,8 @@ use crate::admin::{self, ForNode, ForStore, ask_nodes, ask_store};
 use crate::roster::Roster;
 use crate::task::{Basis, Mark, Order, Piece, Shipped, Task, Turn};
 use crate::{
-    Amendment, ClusterOptions, Fingerprint, Milestone, ServerError, Spool, StoreStatus,
-    cluster_status,
+    Amendment, ClusterOptions, Fingerprint, Milestone, NodeStatus, Reached, ServerError, Spool,
+    StoreStatus, cluster_status,
 };
 
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -205,6 +205,12 @@ impl Operator {
         let telling =
             members.iter().map(|it| self.ask::<bool>(it, Task::Shipped(shipped), NEWS_PATIENCE));
         Ok(futures_util::future::join_all(telling).await.into_iter().flatten().any(|waits| waits))
+    }
+
+    /// With the epoch whose members they are. It asks only a few stores, and so may be called often.
+    pub async fn node_statuses(&self) -> Result<(Epoch, Vec<Reached<NodeStatus>>), ServerError> {
+        let view = self.options.book().recent_state(&self.secret).await?.view;
+        Ok((view.epoch, ask_nodes(&view.members, &self.secret, || ForNode::Status).await))
     }
 
     /// Has the time of day noted in the logs.

@@ -11,7 +11,7 @@ use tidepool_base::storage::{
 use tidepool_base::{Epoch, Incarnation, PageId, StoreId};
 use tidepool_net::{Link, Sender, now};
 use tidepool_store_client::map::quietness;
-use tidepool_store_client::{Config, Heard, Lane, QuorumClient};
+use tidepool_store_client::{Config, Heard, Lane, QuorumClient, StoreMap};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -36,6 +36,8 @@ pub struct StoreLinks {
     news: mpsc::Receiver<(StoreId, Lane, News)>,
     senders: BTreeMap<(StoreId, Lane), Sender>,
     ticked: Instant,
+    /// If it reads nothing else.
+    only_log: Option<Incarnation>,
     called: BTreeSet<StoreId>,
     /// The stores whose links for pages have been made anew, since pages were last written.
     relinked: BTreeSet<StoreId>,
@@ -60,17 +62,24 @@ impl StoreLinks {
             news,
             senders,
             ticked: Instant::now(),
+            only_log: None,
             called,
             relinked: BTreeSet::new(),
             links,
         }
     }
 
+    /// For [`Self::read_log`] alone. It calls only that log's stores, since all logs may be read at once.
+    pub(crate) fn to_log(operator: &Operator, log: Incarnation) -> StoreLinks {
+        StoreLinks { only_log: Some(log), ..StoreLinks::connect(operator) }
+    }
+
     fn call_new_stores(&mut self) {
         let map = self.client.map();
         self.operator.options().book().learn(map);
-        let new = map.members().map(|(store, _)| store).filter(|store| self.called.insert(*store));
-        for (store, lane) in new.flat_map(|store| Lane::ALL.map(|lane| (store, lane))) {
+        let (stores, lanes) = wanted_links(map, self.only_log);
+        let new = stores.into_iter().filter(|store| self.called.insert(*store));
+        for (store, lane) in new.flat_map(|store| lanes.iter().map(move |&lane| (store, lane))) {
             let (mut dialer, report) =
                 (self.operator.store_dialer(self.me, store, lane), self.report.clone());
             self.links.spawn(async move {
@@ -190,6 +199,33 @@ impl StoreLinks {
                 self.client.handle_frame(now(), store, lane, &frame);
             }
             None => {}
+        }
+    }
+}
+
+fn wanted_links(map: &StoreMap, only_log: Option<Incarnation>) -> (Vec<StoreId>, &'static [Lane]) {
+    let Some(log) = only_log else {
+        return (map.members().map(|(store, _)| store).collect(), &Lane::ALL);
+    };
+    let placement = map.placements(Lane::Log).get(map.slice_of_log(log));
+    let stores = placement.into_iter().flat_map(|it| it.holders().chain(it.unseated()));
+    (stores.collect(), &[Lane::Log])
+}
+
+#[cfg(test)]
+mod tests {
+    use tidepool_store_client::map::Placement;
+
+    use super::*;
+
+    #[test]
+    fn a_reader_of_one_log_calls_only_its_stores() {
+        let group = |first| Placement::founded_on((3 * first..3 * first + 3).map(StoreId));
+        let slices = Lane::ALL.map(|_| (0..68).map(group).collect());
+        let map = StoreMap { slices, ..StoreMap::default() };
+        for log in (1..100).map(Incarnation) {
+            let holders = group(map.slice_of_log(log) as u16).holders().collect();
+            assert_eq!(wanted_links(&map, Some(log)), (holders, &[Lane::Log][..]));
         }
     }
 }

@@ -6,7 +6,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tidepool_server::{ClusterOptions, ClusterStatus, NodeStatus, Reached, cluster_status};
+use tidepool_base::Epoch;
+use tidepool_server::{NodeStatus, Operator, Reached};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// More shards than this don't dilute the cost: most transactions then wait for the busy one.
@@ -60,11 +61,11 @@ impl Pace {
     }
 
     /// Runs for ever.
-    pub async fn adapt(&self, cluster: &ClusterOptions) {
-        let mut before = cluster_status(cluster).await.ok();
+    pub async fn adapt(&self, operator: &Operator) {
+        let mut before = operator.node_statuses().await.ok();
         loop {
             sleep(INTERVAL).await;
-            let after = cluster_status(cluster).await.ok();
+            let after = operator.node_statuses().await.ok();
             // If our reading were all that the nodes did, this would take the busiest just to the limit.
             let factor = match before.as_ref().zip(after.as_ref()).and_then(highest_use) {
                 Some(used) if used < BUSY => (BUSY / used).min(MAX_GROWTH),
@@ -77,16 +78,18 @@ impl Pace {
     }
 }
 
+type Statuses = (Epoch, Vec<Reached<NodeStatus>>);
+
 /// What share of its threads' time the busiest node has wanted, if all have answered both times.
-fn highest_use((before, after): (&ClusterStatus, &ClusterStatus)) -> Option<f64> {
+fn highest_use(((earlier, before), (later, after)): (&Statuses, &Statuses)) -> Option<f64> {
     let wanted = |node: &NodeStatus| node.processor_time + node.time_without_a_core;
     let highest = |so_far: f64, (before, after): (&Reached<NodeStatus>, &Reached<NodeStatus>)| {
         let (before, after) = (before.status.as_ref().ok()?, after.status.as_ref().ok()?);
         let available = after.uptime.checked_sub(before.uptime)? * after.threads as u32;
         Some(so_far.max(wanted(after).saturating_sub(wanted(before)).div_duration_f64(available)))
     };
-    let highest = before.nodes.iter().zip(&after.nodes).try_fold(0.0, highest);
-    highest.filter(|_| before.view.epoch == after.view.epoch)
+    let highest = before.iter().zip(after).try_fold(0.0, highest);
+    highest.filter(|_| earlier == later)
 }
 
 #[cfg(test)]

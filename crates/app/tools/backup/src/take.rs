@@ -529,7 +529,7 @@ impl Run<'_> {
         self.notes.write().await;
         let rows = tokio::select! {
             rows = rows::copy(self.source, &self.series, base, jobs, &pace) => rows?,
-            () = pace.adapt(self.source.operator.options()) => unreachable!(),
+            () = pace.adapt(&self.source.operator) => unreachable!(),
         };
         self.await_segment(rows.newest_snapshot);
         let mut archived = self.archived.subscribe();
