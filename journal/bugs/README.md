@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 956: 927 fixed, 9 refused, 7 left, 13 no bug.
+Of 958: 929 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -120,6 +120,7 @@ Of 956: 927 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A standby kept what was made while its backup was checked](standby-mixes-in-what-was-made-meanwhile.md) | fixed |
 | wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
 | wrong | [During its first copy, a standby showed some tables and not others](standby-shows-half-of-its-definitions.md) | fixed |
+| stop | [A backup that fell behind on 204 stores never caught up](a-reader-of-logs-calls-every-store.md) | fixed |
 | stop | [No backup completed while a snapshot kept gigabytes of deleted rows](backup-fails-after-a-mass-delete.md) | fixed |
 | stop | [No backup completed of a table with large rows](backup-fails-on-a-table-of-large-rows.md) | fixed |
 | stop | [A backup of a few small tables took a minute on a busy cluster](backup-rests-for-round-trips.md) | fixed |
@@ -634,6 +635,7 @@ Of 956: 927 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
+| promise | [`tidepool check` said that 204 sound stores did not answer](check-calls-all-stores-at-once.md) | fixed |
 | promise | [A rotation of the secret made `tidepool check` report pages that can't be read](check-during-a-rotation.md) | fixed |
 
 ## plans

@@ -15,7 +15,8 @@ mod walk;
 
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::join;
+use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use tidepool_base::TreeId;
 use tidepool_catalog::ObjectId;
@@ -26,6 +27,8 @@ use crate::prepared::Patience;
 
 /// Each has links of its own to the stores, and decodes on a thread of its own.
 const READERS: usize = 12;
+/// One thread makes the handshakes, and with many more the last would pass for stores that don't answer.
+const DIALS_AT_ONCE: usize = 256;
 /// Between the tries of a query.
 const PAUSES: [Duration; 3] = [Duration::ZERO, Duration::from_millis(300), Duration::from_secs(1)];
 const DATABASES: &str = "SELECT oid::text, datname::text FROM pg_database";
@@ -55,8 +58,9 @@ pub async fn check(cluster: ClusterOptions) -> Result<Findings, ServerError> {
             let mut findings = Findings::default();
             (Stores::connect(&operator, map.clone(), &mut findings).await, findings.problems)
         };
+        let at_once = (DIALS_AT_ONCE / map.stores.len().max(1)).max(1);
         let (mut readers, problems): (Vec<_>, Vec<_>) =
-            join_all((0..READERS).map(connect)).await.into_iter().unzip();
+            stream::iter(0..READERS).map(connect).buffered(at_once).unzip().await;
         findings.problems = problems.concat();
         for (tree, name) in trees {
             progress.set_message(name.clone());
