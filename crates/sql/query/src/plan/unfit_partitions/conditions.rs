@@ -243,7 +243,7 @@ pub fn disguise(expr: &mut Expr, disguised: &[Expr], markers: &mut i32) {
     }
 }
 
-/// The same value, of which nothing can be proved unless it is a constant.
+/// The same value, of which nothing can be proved unless it is a constant. No one writes it so.
 pub(super) fn opaque(expr: Expr) -> Expr {
-    Operation::Greatest.of([expr])
+    Operation::Least.of([Operation::Greatest.of([expr])])
 }
