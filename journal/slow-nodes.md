@@ -67,3 +67,32 @@ time did not change measurably (412 to 480 µs a transfer, against 442 to 449). 
 - **Under load, the aim of 50 ms is not shown for 24 nodes.** `joining-node` at 4,000 transfers a second, in a release build on 32 cores with a load of 100 from other work: on 24x1 the
   longest waits were 71 to 133 ms, around the coordinator's leave, with a p99 of 23 to 36 ms in all other seconds. On 24x16 an epoch closed the shards for 46 to 166 ms, and the load was not
   kept up with. No one was evicted.
+
+## Rationing the changes
+
+On [48 rented machines](lazy-turns.md#from-6-machines-to-48) an epoch began every 3 s, for nodes that had lost half their time. We don't have the round trips that were reported there, so the bars below are reasoned, from a usual one of 4.6 ms and a slowest 1% of 36.
+
+| A node's round trip, against 10 ms or four times the usual | Demoted after |
+|---|---|
+| Once to twice that | 30 s, and only within the ration |
+| Twice to four times, or any loss over the limit | 1 s; 8 s if three such epochs have come in a row |
+| Four times or more | 1 s, always |
+
+All changes that are due share an epoch (`Command::Reassign`). Restorations and mild demotions may take three epochs in a row, and then one in as many seconds as there are nodes. A relapse counts for ten minutes, not one.
+
+| Option | What decided |
+|---|---|
+| One ration for all changes | A node that cripples the rest would wait for it |
+| Restorations ride free on each demotion's epoch | Each relapse would then bring further nodes back, which relapse in turn |
+| Restorations wait for the ration, whatever happens | Recovered nodes would fill the minority, and keep a bad one in. They now make room |
+| A demotion without an epoch | Homes are a function of the view. Not tried |
+
+The policy's own test plays five minutes of 48 nodes with round trips of 5 ms. At any time a quarter are slower, each by a random amount and for 2 to 8 s.
+
+| They are slower by up to | Epochs before | Now |
+|---|---|---|
+| 35 ms | 292 | 0 |
+| 50 ms | 285 | 29 |
+
+After the second, a node that is slower by 80 ms is still demoted within 1.6 s. **Those are made-up reports, and no run on separate machines.**
+Demotions of nodes that cripple the rest have no ration. Only the minority and the ration of restorations bound them.
