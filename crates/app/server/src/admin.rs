@@ -20,6 +20,8 @@ use crate::task::Task;
 use crate::{Reached, ServerError};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A large answer may share a slow link with many. An asker that falls silent is noticed long before this.
+const DELIVERY_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -183,7 +185,7 @@ async fn within<T>(
 /// Sends the answer, and keeps the link until the asker has read it and hung up.
 pub(crate) async fn answer(mut link: Link, answer: &impl Serialize) {
     link.sender.send_message(answer);
-    timeout(PATIENCE, link.receiver.receive()).await.ok();
+    timeout(DELIVERY_PATIENCE, link.receiver.receive()).await.ok();
 }
 
 #[cfg(test)]

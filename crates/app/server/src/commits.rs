@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidepool_base::control::{Member, View};
 use tidepool_base::storage::{StorageCommand, StorageEvent};
 use tidepool_base::{Incarnation, Timestamp};
@@ -15,6 +15,8 @@ use tidepool_node::{LoggedWrite, LoggedWrites};
 use crate::{Operator, ServerError, StoreLinks, side_by_side};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// They share the reader's link, and one excerpt that is late undoes the reading of all.
+const LOGS_AT_ONCE: usize = 24;
 /// A smaller entry is not worth decoding twice.
 const LEAST_THINNED_BYTES: usize = 128 << 10;
 /// Less is not worth a thread.
@@ -42,10 +44,11 @@ impl Logs {
         watermark: Timestamp,
     ) -> Result<Logs, ServerError> {
         let own = view.members.iter().map(|member| read_member(operator, member, after, watermark));
+        let own = stream::iter(Vec::from_iter(own)).buffer_unordered(LOGS_AT_ONCE).try_collect();
         // Former members committed only in earlier epochs.
         let former = view.former.iter().filter(|_| after.epoch() < view.epoch);
         let former = read_former(operator, former.copied().collect());
-        let (own, former) = tokio::try_join!(try_join_all(own), former)?;
+        let (own, former): (Vec<OneLog>, _) = tokio::try_join!(own, former)?;
         let through = own.iter().map(|it| it.through).fold(watermark, Timestamp::min);
         let entries = own.into_iter().flat_map(|it| it.entries).chain(former).collect();
         Ok(Logs { after, through, entries })
