@@ -68,6 +68,18 @@ So we counted the trips of each large write on 2,000 rows, alone and after a wai
 The plain UPDATE took 14 trips, so its time went to waiting for its thread. All long statements there shared 0.2 ms a round, and on starved cores a round takes many milliseconds.
 While several wait, they now get a fifth of the last round, up to 2 ms. Rounds of under 1 ms are as they were. A queue of their own for writers was not tried: half of the long statements there were writers.
 
+Afterwards those four took 265; 525, then 12; 18, 19; 31, and 36; 48. A MERGE's first 256 rows still go singly, since pieces lock old rows before new keys.
+
+The campaign ran three times, each on four cores that others shared.
+
+| Build | Machine's load | Verdict | Changes of 3,500 or 7,000 keys | Longest MERGE |
+|---|---|---|---|---|
+| `e00529ee`, optimized | about 200 | Passed, so the seed does not settle it | None of 5 committed. One ran for 58 s, until a fault ended it | 39 s |
+| Keys in turn, with assertions | about 150 | **Hung,** as above | Not recorded | Over 64 s |
+| As `7db562e8`, with assertions | from 130 down to 37 | Passed | 6 of 10 committed, and none took over 3.2 s | 6.6 s |
+
+The last run had the quietest machine, so the counts of trips are the better evidence. What the background's share gains by itself was not measured.
+
 ## The first few rows of an order
 
 **Problem.** `ORDER BY made DESC LIMIT 20` walked an index through 300,000 rows for a rare amount, and a GIN index fetched every match of a common value.
