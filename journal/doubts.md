@@ -29,6 +29,10 @@
 - Seed 7081 of the wide interleavings names another blocker. One transaction holds a row FOR KEY SHARE and another FOR SHARE, and a third changes a unique column of it. PostgreSQL says that it waits for the first,
   and tidepool for the second. It must outwait both. Perhaps it asks for the weaker lock first, which only FOR SHARE keeps out. That was not traced.
 
+## The rate after a pause
+
+After four of 24 busy nodes paused, payday was at 65 to 85% of its earlier rate 10 s later ([the runs](audits/after-the-fixes.md#the-rate-after-a-pause)). Single seconds varied as much without a pause, so it is not known to be a bug.
+
 ## Seen, and judged harmless
 
 - Two seeds of `--stack full` failed for what their checkers lacked. In 7201284 a commit got 53100 while one store was full and another booted in place, for damage. In 7201896 a `Rewind` waited for a long SERIALIZABLE commit, as any read does.
@@ -42,7 +46,8 @@
 - A failed INSERT of several rows leaves a larger gap in its sequence than in PostgreSQL.
 - On a node whose clock is 1 s behind, `pg_sleep_until(now() + '0.1 s')` slept 1.1 s once `now()` had been moved forward.
 - `ORDER BY id LIMIT 1 FOR UPDATE NOWAIT` refused a free row beside a shared increment of another.
-- A CACHE sequence draws ahead of an earlier statement's wait. An update of a deferrable UNIQUE key lets FOR KEY SHARE in.
+- A CACHE sequence draws ahead of an earlier statement's wait.
+- A WITH that locks FOR SHARE holds its later rows while its UPDATE waits. PostgreSQL 18 does the same with its default plan, and leaves them free only with hash and merge joins off.
 
 ## Two disks that were found again
 

@@ -351,6 +351,12 @@ def mend():
     nft("add table ip cuts\ndelete table ip cuts\n")
 
 
+def throttle(rate, queue):
+    """All traffic then shares that rate, behind a queue of that time. Needs own_namespaces(). None lifts it."""
+    shaper = ["tbf", "rate", rate, "burst", "128k", "latency", queue] if rate else ["pfifo"]
+    subprocess.run(["tc", "qdisc", "replace", "dev", "lo", "root", *shaper], check=True)
+
+
 def headline(site, listed=None):
     """The status without its tables."""
     return " | ".join(
