@@ -36,10 +36,13 @@ A new generator draws writes on 15 layouts, with casts, collations, joins, subqu
 |---|---|---|
 | Before, seed 1 | 1,431 | 5 |
 | The first version of this, seed 1 | 26 | 280 |
-| Five later versions, 42 runs with 28 seeds | 0 or 1 in each: eight kinds, each then mended | 366 to 469 |
+| The second, seeds 1 to 3 | 0, 4 and 8 | 337 to 391 |
+| Five more versions, with further seeds | 0 or 1 in a run: nine kinds, each then mended | 366 to 469 |
+| The release, seed 1 | 0 | 432 |
+| The release, eight new seeds | 0 in each | 419 to 476 |
 
 **What is left.** The needless refusals, whose kinds [the manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists. That no write runs which PostgreSQL refuses is tested and not proved:
-each round of the generator found a rarer kind. It holds for default settings, and not for a generic plan, which prunes less. No row is written wrongly in any case.
+each round of the generator but the last found a rarer kind. It holds for default settings, and not for a generic plan, which prunes less. No row is written wrongly in any case.
 
 **Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty` and `ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql`.
 
