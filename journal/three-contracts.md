@@ -29,7 +29,11 @@ So a message may gain a field at its end, and only the release that adds one nee
 Recordings noticed a value that had changed its meaning, but not a new variant, which is what ends a way back. The check now raises each byte of each recorded value by one, and fails if that
 finds an unknown name while the format is the same. Recording closes the set under that step, so an unchanged type finds none. A recording of a stored form could also be renewed whenever the oldest format rose; it now only grows.
 
-It can't see whether a new variant is made before `tidepool upgrade`. Only a real earlier build can, and there is none yet that shares a format with this one.
+It can't see whether a new variant is made before `tidepool upgrade`. Only a real earlier build can, so `scripts/try-upgrade` is a step of each release.
+
+Making release 0.6 showed two holes. The spool, the feed's rows, the archive's files and the answers to a backup had no recordings, so only a fixture would have noticed a change, and none a new variant.
+And the command that renews recordings missed the prepared transactions' test by its name. Theirs were still of format 11, and a recording of an older format is not searched for new variants.
+Random bytes never make a valid time of day, so the recordings of the archive's manifests and segments began from one value each, which was encoded for the purpose. Their optional parts that hold a time have no line.
 
 ## What stays of the old formats
 
