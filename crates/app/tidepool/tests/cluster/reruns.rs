@@ -144,7 +144,9 @@ fn no_handler_catches_a_doubt_about_which_row_has_a_key() {
          CREATE FUNCTION try(deed text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN
            EXECUTE deed; RETURN true; EXCEPTION WHEN others THEN RETURN false; END$$",
     );
-    let there_and_back = "BEGIN; UPDATE accounts SET id = 2; UPDATE accounts SET id = 1";
+    // The other row's deletion might hide one of this row.
+    let there_and_back = "BEGIN; UPDATE accounts SET id = 2;
+        INSERT INTO accounts VALUES (1, 0); DELETE FROM accounts WHERE id = 1; UPDATE accounts SET id = 1";
     let pay = "SELECT try('UPDATE accounts SET balance = balance + 5 WHERE id = 1')";
     for sql in [pay, "SELECT try('INSERT INTO entries VALUES (1)')"] {
         run(&mut other, there_and_back);
@@ -162,11 +164,13 @@ fn a_second_run_does_not_show_the_advisory_lock_of_the_first() {
     run(
         &mut teller,
         "CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance int);
-         INSERT INTO accounts VALUES (1, 'ann', 100)",
+         INSERT INTO accounts VALUES (1, 'ann', 100); CREATE TABLE rates AS SELECT 5 percent;
+         CREATE FUNCTION rate() RETURNS int STABLE LANGUAGE plpgsql AS
+           'BEGIN RETURN (SELECT percent FROM rates); END'",
     );
-    run(&mut other, "BEGIN; UPDATE accounts SET id = 2");
+    run(&mut other, &format!("BEGIN; UPDATE accounts SET id = 2; {}", REBUILDS[0].1));
     let request = "BEGIN; SELECT pg_advisory_xact_lock(id) FROM accounts;
-                   UPDATE accounts SET balance = 0 WHERE name = 'ann'";
+                   UPDATE accounts SET balance = rate() WHERE name = 'ann'";
     assert_eq!(answer_after_waiting(&mut teller, request, &mut other).last().unwrap(), "UPDATE 1");
     let shown = "SELECT array_agg(objid) FROM pg_locks WHERE locktype = 'advisory'";
     assert_eq!(value(&mut other, shown), "{2}");
