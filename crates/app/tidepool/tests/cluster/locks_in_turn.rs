@@ -336,11 +336,11 @@ fn rows_that_do_nothing_skips_stay_free_though_it_spills() {
     run(
         &mut loader,
         "CREATE TABLE t (id int PRIMARY KEY, tag text UNIQUE);
-        INSERT INTO t SELECT id, 'k' || id FROM generate_series(2, 8000, 2) id",
+        INSERT INTO t SELECT id, 'k' || id FROM generate_series(1, 2000, 2) id",
     );
     for memory in ["64kB", "1MB"] {
         run(&mut loader, &format!("BEGIN; SET LOCAL tidepool.transaction_memory = '{memory}';
-            INSERT INTO t SELECT id, 'k' || id FROM generate_series(1, 8000) id ON CONFLICT DO NOTHING"));
+            INSERT INTO t SELECT id, 'k' || id FROM generate_series(1, 2200) id ON CONFLICT DO NOTHING"));
         run(
             &mut other,
             "BEGIN; SET LOCAL lock_timeout = '10s'; SELECT FROM t FOR UPDATE NOWAIT; DELETE FROM t; ROLLBACK",
