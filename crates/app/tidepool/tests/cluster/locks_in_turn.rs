@@ -260,10 +260,13 @@ fn large_writes_take_few_round_trips_after_a_wait_and_in_little_memory() {
         &mut batch,
         "SET max_parallel_workers_per_gather = 0; SET tidepool.transaction_memory = '64kB'",
     );
-    for statement in [
-        "UPDATE t SET tag = tag || 'x', n = 99 WHERE n < 10",
-        "DELETE FROM t WHERE n < 10",
-        "MERGE INTO t USING generate_series(1, 5000) g ON id = g WHEN MATCHED AND n < 10 THEN UPDATE SET n = 99",
+    for (most_trips, statement) in [
+        (1000, "UPDATE t SET tag = tag || 'x', n = 99 WHERE n < 10"),
+        (1000, "DELETE FROM t WHERE n < 10"),
+        (
+            2000,
+            "MERGE INTO t USING generate_series(1, 5000) g ON id = g WHEN MATCHED AND n < 10 THEN UPDATE SET n = 99",
+        ),
     ] {
         run(
             &mut holder,
@@ -278,7 +281,7 @@ fn large_writes_take_few_round_trips_after_a_wait_and_in_little_memory() {
         await_a_waiter(&mut watcher);
         run(&mut holder, "COMMIT");
         let plan = batch.lines();
-        assert!(round_trips(&plan) < 2000, "{statement}: {plan:#?}");
+        assert!(round_trips(&plan) < most_trips, "{statement}: {plan:#?}");
         assert_eq!(
             value(&mut watcher, "SELECT count(*) || ' of ' || min(n) FROM t WHERE n < 99"),
             "500 of 10"
