@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 958: 929 fixed, 9 refused, 7 left, 13 no bug.
+Of 959: 930 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -17,6 +17,7 @@ Of 958: 929 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [An array could end at subscript 2147483647](array-ended-at-the-last-integer.md) | fixed |
 | wrong | [A foreign key's action did not count in `pg_trigger_depth()`](cascades-did-not-count-in-the-trigger-depth.md) | fixed |
 | wrong | [The session's functions ignored the names of their arguments](names-of-arguments-ignored.md) | fixed |
+| wrong | [PARTITION OF took a column that was named twice](partition-names-a-column-twice.md) | fixed |
 | wrong | [Texts of two collations were compared](texts-of-two-collations-were-compared.md) | fixed |
 | stop | [An UPDATE of thousands of unique keys held its locks for over a minute](keys-took-a-trip-each.md) | fixed |
 | stop | [A MERGE that had waited held its locks for over a minute](merge-took-a-trip-each.md) | fixed |

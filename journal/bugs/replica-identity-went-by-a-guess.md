@@ -41,9 +41,11 @@ A new generator draws writes on 15 layouts, with casts, collations, joins, subqu
 | The release, seed 1 | 0 | 432 |
 | The release, eight new seeds | 0 in each | 419 to 476 |
 
-**What is left.** The needless refusals, whose kinds [the manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists. That no write runs which PostgreSQL refuses is tested and not proved:
-each round of the generator but the last found a rarer kind. It holds for default settings, and not for a generic plan, which prunes less. No row is written wrongly in any case.
+The audit then found four kinds that the generator never draws: an upsert that only inserts, a foreign key's action that finds no child, EXPLAIN, and sessions that turn pruning or exclusion off. They are refused too.
 
-**Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty` and `ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql`.
+**What is left.** The needless refusals, whose kinds [the manual](../../docs/compatibility.md#partitions-without-a-replica-identity) lists. That no write runs which PostgreSQL refuses is tested and not proved:
+each round of the generator but the last found a rarer kind. It may not hold for a generic plan, which prunes less. No row is written wrongly in any case.
+
+**Test.** `partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if_empty`, `upserts_actions_and_explain_need_a_replica_identity_even_if_they_change_no_such_row` and `ranges_and_hashes_are_ruled_out_no_further_than_by_postgresql`.
 
 **Cost.** None unless a published partition lacks an identity.

@@ -746,6 +746,17 @@ fn its_definitions_are_printed_as_what_they_mean() {
 }
 
 #[test]
+fn its_definitions_that_compare_two_collations_keep_working() {
+    let cluster = restored("old-collations");
+    let client = &mut cluster.connect(0);
+    assert_eq!(rows(client, "SELECT id FROM pairs WHERE differs"), ["1"]);
+    rows(client, "INSERT INTO pairs VALUES (2, 'p', 'q'); DELETE FROM pairs WHERE id = 1");
+    assert_eq!(sqlstate(client, "INSERT INTO pairs VALUES (3, 'p', 'p')"), "23514");
+    assert_eq!(sqlstate(client, "SELECT a IS DISTINCT FROM b FROM pairs"), "42P22");
+    succeed(&mut cluster.tidepool(&["check"]));
+}
+
+#[test]
 fn its_unique_indexes_come_to_compare_as_their_operator_classes_do() {
     let cluster = restored("old-classes");
     let client = &mut cluster.connect(0);

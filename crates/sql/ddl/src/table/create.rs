@@ -1,5 +1,6 @@
 //! CREATE TABLE, with LIKE and AS.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidepool_catalog::{
@@ -53,12 +54,16 @@ impl Ddl<'_> {
         }
         // A column's expressions and constraints may name columns that come after it.
         let mut constraints = Vec::new();
-        let (mut models, mut required_columns) = (Vec::new(), Vec::new());
+        let (mut models, mut required_columns, mut named) =
+            (Vec::new(), Vec::new(), BTreeSet::new());
         for element in statement.table_elts.iter().filter_map(|element| element.node.as_ref()) {
             match element {
                 NodeEnum::ColumnDef(column) => {
                     if parent.is_none() {
                         self.declare_column(id, column).await?;
+                    } else if !named.insert(&column.colname) {
+                        let name = &column.colname;
+                        bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
                     }
                     let is_identity = each!(column.constraints, Constraint)
                         .any(|it| it.contype() == ast::ConstrType::ConstrIdentity);

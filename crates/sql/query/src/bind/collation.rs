@@ -170,8 +170,18 @@ impl Binder<'_> {
         Ok(Typed { collation: Derivation::Explicit(collation), ..value })
     }
 
-    /// Fails if the function compares texts, even if only for equality, and its arguments don't settle on a collation.
+    /// Releases before 0.6 stored definitions that fail this, and their tables must stay usable.
     pub(super) fn check_collation(&mut self, function: &Function, values: &[Typed]) -> Result<()> {
+        let outcome = self.require_collation(function, values);
+        if self.is_stored { Ok(()) } else { outcome }
+    }
+
+    /// Fails if the function compares texts, even if only for equality, and its arguments don't settle on a collation.
+    pub(super) fn require_collation(
+        &mut self,
+        function: &Function,
+        values: &[Typed],
+    ) -> Result<()> {
         let is_text = |of: &Type| of.element().unwrap_or(of).is_string();
         let compares = function.comparison.is_some() || COMPARE_TEXTS.contains(&function.name);
         if !compares {

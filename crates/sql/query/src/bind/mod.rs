@@ -80,6 +80,8 @@ pub struct Binder<'a> {
     author: Option<ObjectId>,
     /// The query is a materialized view's.
     is_filling: bool,
+    /// It binds an expression of a table's definition.
+    is_stored: bool,
     /// Inside a view that is a `security_barrier`.
     guards_scans: bool,
     parameters: Vec<Type>,
@@ -237,6 +239,7 @@ impl<'a> Binder<'a> {
                     && !environment.viewer.catalog.is_superuser(role)
             }),
             is_filling: false,
+            is_stored: false,
             guards_scans: false,
             parameters: parameters.to_vec(),
             has_fixed_parameters: false,

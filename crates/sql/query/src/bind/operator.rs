@@ -86,7 +86,10 @@ impl Binder<'_> {
             let right = operands.remove(1);
             return self.operator(symbol, operands.pop(), right);
         }
-        self.check_collation(&function, &operands)?;
+        match function.comparison.is_some() && operands.iter().all(|it| it.data_type.is_string()) {
+            true => self.require_collation(&function, &operands)?,
+            false => self.check_collation(&function, &operands)?,
+        }
         if let Some(test) = self.cased(symbol, &operands)? {
             return Ok(test);
         }

@@ -159,6 +159,7 @@ impl Binder<'_> {
         owner: Option<ObjectId>,
     ) -> Result<Expr> {
         let node = parse_expression(text)?;
+        self.is_stored = true;
         self.behind_barrier(self.role, owner, &text.uses, |binder| {
             let value = binder.over_rows(&node, table, names, Clause::Definition("definitions"))?;
             binder.assign_late(value, to)

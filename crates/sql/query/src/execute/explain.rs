@@ -200,6 +200,8 @@ pub async fn explain(
             let milliseconds = (now(host) - started) as f64 / 1000.0;
             summary.push(("Execution Time", format!("{milliseconds:.3}"), " ms"));
         }
+    } else {
+        program.check_unfit_partitions(parameters, host)?;
     }
     let mut printer =
         Printer { program, options, context: host.context(), profile, shown: BTreeSet::new() };

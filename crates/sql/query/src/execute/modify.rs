@@ -394,6 +394,7 @@ impl<'p> Writing<'p> {
         }
         run.note_partition(&self.modify.of, self.writer.layout().table.id);
         if let Some(Conflict { update: Some(update), .. }) = conflict {
+            self.writer.layout().check_replica_identity(crate::Event::Update)?;
             run.slots[update.excluded.key().0] = Value::Null;
         }
         if let Some((conflict, key)) = conflict.zip(foreseen)

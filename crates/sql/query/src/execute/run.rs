@@ -88,6 +88,15 @@ pub struct Run<'p> {
 }
 
 impl Program {
+    pub(super) fn check_unfit_partitions(
+        &self,
+        parameters: &[Value],
+        host: &dyn Host,
+    ) -> Result<()> {
+        let mut unfit = self.unfit_partitions.iter();
+        unfit.try_for_each(|it| it.check(parameters, host.context(), host.preferences()))
+    }
+
     pub(crate) fn reads_clock(&self) -> bool {
         let mut found = false;
         self.for_each(&mut |node| node.kind.each_expr(&mut |expr| found |= expr.reads_clock()));
@@ -105,7 +114,7 @@ impl Program {
         for scan in &self.parameterized_scans {
             Box::pin(scan.enter_reachable(parameters, host)).await?;
         }
-        self.unfit_partitions.iter().try_for_each(|it| it.check(parameters, host.context()))?;
+        self.check_unfit_partitions(parameters, host)?;
         view.set_wait_policies(&self.tried_trees);
         view.lock_deferred_increments(&self.scanned_trees).await?;
         if self.takes_snapshot_first {

@@ -12,6 +12,9 @@ pub struct Preferences {
     pub avoids_sorts: bool,
     pub avoids_hash_joins: bool,
     pub avoids_nested_loops: bool,
+    /// `enable_partition_pruning` and `constraint_exclusion` are off. That only decides which partitions may refuse a write.
+    pub avoids_pruning: bool,
+    pub avoids_exclusion: bool,
     /// `cursor_tuple_fraction`: the share of its rows that a cursor is planned for.
     pub cursor_share: f64,
 }

@@ -244,12 +244,14 @@ impl Cascades {
         if writer.named.calls_stable() {
             view.snapshot().await?;
         }
+        let event = if deletes { Event::Delete } else { Event::Update };
+        writer.named.check_identity_of_children(&link, &orphaned.reference, event)?;
         self.broods.note_writer(&action, &link, &writer.named);
         let mut children = match brood.zip(self.broods.survey()) {
             Some((keys, survey)) => link.children_among(survey, keys, &orphaned.reference),
             None => link.children(&transaction, &orphaned.reference),
         };
-        writer.begin(host, if deletes { Event::Delete } else { Event::Update }).await?;
+        writer.begin(host, event).await?;
         let mut has_stayed = false;
         while let Some((at, old)) = children.lock_next(action.mode()).await? {
             writer.aim_at(host, link.child.id).await?;

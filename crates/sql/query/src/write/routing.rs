@@ -4,13 +4,13 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidepool_base::Key;
-use tidepool_catalog::{Departure, ForeignKey, ObjectId, Table, value_list};
+use tidepool_catalog::{Departure, ForeignKey, Link, ObjectId, Restriction, Table, value_list};
 use tidepool_txn::{LockMode, RowKey};
 use tidepool_types::{Result, SqlError, Value, sql_error};
 
 use super::{TableLayout, TableWriter};
-use crate::Host;
 use crate::node::Conflict;
+use crate::{Event, Host};
 
 impl TableLayout {
     /// The layout of the partition that a row of this partitioned table belongs in.
@@ -50,6 +50,38 @@ impl TableLayout {
     pub(super) fn has_current(&self, table: &Arc<Table>) -> bool {
         let own = self.leaves.get(&table.id).map_or(self, |leaf| leaf);
         table.partitioning.is_some() || Arc::ptr_eq(&own.table, table)
+    }
+
+    /// For a foreign key's action on this table. As in PostgreSQL, a child without a replica identity refuses it even if it
+    /// has no such row, unless the reference rules that partition out.
+    pub(super) fn check_identity_of_children(
+        &self,
+        link: &Link,
+        reference: &[Value],
+        event: Event,
+    ) -> Result<()> {
+        let leaf = self.leaves.get(&link.child.id).map_or(self, |it| it);
+        let outcome = leaf.check_replica_identity(event);
+        if link.child.partitioning.is_some() || outcome.is_ok() {
+            return Ok(());
+        }
+        let restriction_of = |part: &crate::expr::Expr| {
+            let is_part = |&at: &u16| part.as_slot().is_some_and(|it| it.0 == usize::from(at));
+            let among = link.key().columns.iter().position(is_part);
+            Restriction { among: among.map(|at| vec![reference[at].clone()]), ..Default::default() }
+        };
+        let mut table = &link.child;
+        while table.id != self.table.id
+            && let Some((partition, all)) = table.partition.as_ref().zip(self.partitions.as_ref())
+            && let Some(router) = all.routers.get(&partition.parent)
+        {
+            let restrictions = Vec::from_iter(router.key.iter().map(restriction_of));
+            if !router.map.candidates(&restrictions).contains(&table.id) {
+                return Ok(());
+            }
+            table = &router.table;
+        }
+        outcome
     }
 
     /// Whether a row lies within the table's bounds, if it is a partition.

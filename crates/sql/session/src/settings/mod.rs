@@ -401,6 +401,8 @@ impl Settings {
             avoids_sorts: !self.is_on("enable_sort"),
             avoids_hash_joins: !self.is_on("enable_hashjoin"),
             avoids_nested_loops: !self.is_on("enable_nestloop"),
+            avoids_pruning: !self.is_on("enable_partition_pruning"),
+            avoids_exclusion: self.get("constraint_exclusion") == "off",
             cursor_share: self
                 .get("cursor_tuple_fraction")
                 .parse()

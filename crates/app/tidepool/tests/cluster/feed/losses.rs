@@ -335,6 +335,41 @@ fn partitions_that_a_statement_does_not_rule_out_need_a_replica_identity_even_if
     }
 }
 
+/// The answers are PostgreSQL's.
+#[test]
+fn upserts_actions_and_explain_need_a_replica_identity_even_if_they_change_no_such_row() {
+    let cluster = start("--nodes 3");
+    let [mut client, ..] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 4);
+         CREATE TABLE root (k int UNIQUE REFERENCES parent ON DELETE CASCADE ON UPDATE SET NULL, n int) PARTITION BY LIST (k);
+         CREATE TABLE fit PARTITION OF root FOR VALUES IN (1, 3, 4); ALTER TABLE fit REPLICA IDENTITY FULL;
+         CREATE TABLE unfit PARTITION OF root (CHECK (n > 5)) DEFAULT; CREATE PUBLICATION p FOR TABLE root",
+    );
+    for (sql, answer) in [
+        ("INSERT INTO root VALUES (1, 9) ON CONFLICT (k) DO UPDATE SET n = 8", "INSERT 0 1"),
+        ("INSERT INTO root VALUES (2, 9) ON CONFLICT (k) DO UPDATE SET n = 8", "ERROR 55000"),
+        ("DELETE FROM parent WHERE k = 1", "DELETE 1"),
+        ("DELETE FROM parent WHERE k = 2", "ERROR 55000"),
+        ("UPDATE parent SET k = 7 WHERE k = 2", "ERROR 55000"),
+        ("UPDATE parent SET k = 7 WHERE k = 3", "UPDATE 1"),
+        ("EXPLAIN DELETE FROM root", "ERROR 55000"),
+        ("DELETE FROM root WHERE n = 5", "DELETE 0"),
+        ("SET constraint_exclusion = off", "SET"),
+        ("DELETE FROM root WHERE n = 5", "ERROR 55000"),
+        ("DELETE FROM root WHERE k = 1", "DELETE 0"),
+        ("SET enable_partition_pruning = off", "SET"),
+        ("DELETE FROM root WHERE k = 1", "ERROR 55000"),
+        ("RESET ALL", "RESET"),
+        ("CREATE TABLE plain (k int REFERENCES parent ON DELETE CASCADE)", "CREATE TABLE"),
+        ("ALTER PUBLICATION p ADD TABLE plain", "ALTER PUBLICATION"),
+        ("DELETE FROM parent WHERE k = 4", "ERROR 55000"),
+    ] {
+        assert_eq!(client.query(sql).lines(), [answer], "{sql}");
+    }
+}
+
 #[test]
 fn a_comparison_rules_out_the_partition_of_nulls_that_lacks_a_replica_identity() {
     let cluster = start("--nodes 3");

@@ -14,7 +14,7 @@ use self::conditions::Conditions;
 pub use self::conditions::disguise;
 use self::pruning::Pruning;
 use self::restrictions::{canonical, list_in, restrictions};
-use super::implies;
+use super::{Preferences, implies};
 use crate::evaluate::Inputs;
 use crate::expr::{Expr, Operation};
 use crate::node::{Kind, Program, TableSlots};
@@ -54,7 +54,12 @@ impl UnfitPartitions {
         });
     }
 
-    pub fn check(&self, parameters: &[Value], context: &Context) -> Result<()> {
+    pub fn check(
+        &self,
+        parameters: &[Value],
+        context: &Context,
+        preferences: Preferences,
+    ) -> Result<()> {
         let Some(mut own) = restrictions(&self.conditions, &self.of, parameters, context) else {
             return Ok(());
         };
@@ -69,9 +74,14 @@ impl UnfitPartitions {
                 || constraints.any(|it| is_refuted(&provable(&canonical(it.clone(), true))))
         };
         let pruning = Pruning { of: &self.of, context };
+        if preferences.avoids_pruning {
+            own.clear();
+        }
         let mut left = pruning.leaves(&own, false);
         // Having excluded a table in between, PostgreSQL never comes to those below, and so keeps them.
-        left.retain(|&id| !(self.is_at_top(id) && self.find(id).is_some_and(is_excluded)));
+        if !preferences.avoids_exclusion {
+            left.retain(|&id| !(self.is_at_top(id) && self.find(id).is_some_and(is_excluded)));
+        }
         // As it starts, PostgreSQL prunes again by stable values, but keeps the first partition if none is left.
         if left.len() > 1 && !is_contradictory && self.is_pruned_exactly(&own) {
             own.iter_mut().for_each(|it| evaluate_stable(it, context));
