@@ -33,14 +33,10 @@ pub(super) struct Wanted {
 }
 
 impl Transaction {
-    /// Comes before a wait for a table, after which a premise that is false by now might hold. To lock their rows would
-    /// make a queue at each busy one whenever DDL closes a table.
+    /// Comes before one of a crowd waits for a table, after which a premise that is false by now might hold.
     pub(super) async fn glimpse_premises(&self) -> Result<()> {
         let (rows, premises): (Vec<_>, Vec<_>) = {
             let State { attempt, buffer, .. } = &*self.state();
-            if !attempt.premises.has_rows() || attempt.is_in_chain() {
-                return Ok(());
-            }
             let slots = attempt.premises.rows().iter().map(|&position| &buffer.slots()[position]);
             slots.take(MOST_GLIMPSES).map(|it| (it.row.clone(), it.premise.clone())).unzip()
         };

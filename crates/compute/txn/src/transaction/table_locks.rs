@@ -1,12 +1,18 @@
 //! The table locks that a transaction holds. No rollback gives one back, which only makes others wait longer.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
-use super::{Result, Source, Transaction};
+use super::settling::Sequel;
+use super::{Result, Source, State, Transaction};
 use crate::{EngineError, Reply, Request, SchemaVersion, TableLock, TableLockMode};
 
 /// After so many, a cycle of waits costs someone its transaction after all.
 const MOST_TURNS_GIVEN: usize = 16;
+
+/// Between looks at a closed table. Together they are as long as a request waits for a row before it is sent back.
+const PAUSES_MS: [u64; 10] = [1, 2, 4, 8, 10, 15, 15, 15, 15, 15];
 
 #[derive(Default)]
 pub(super) struct TableLocks(SmallVec<[(TableLock, TableLockMode); 4]>);
@@ -67,8 +73,8 @@ impl Transaction {
         if self.usable_state()?.table_locks.include(table_lock, mode) {
             return Ok(self.0.engine.schema_version());
         }
-        if wait {
-            Box::pin(self.glimpse_premises()).await?;
+        if wait && let Some(version) = Box::pin(self.prepare_to_wait_for(table_lock)).await? {
+            return Ok(version);
         }
         match self.request(Request::TableLock { table_lock, mode, wait }).await? {
             Reply::Entered(version) => {
@@ -87,6 +93,30 @@ impl Transaction {
             }
             reply => unreachable!("{reply:?} to a table_lock"),
         }
+    }
+
+    /// No one may be told that it waits for a table while it only assumes earlier rows. So it takes those first, unless the table
+    /// opens soon: most DDL is brief, and must not make a queue at every busy row. Returns the version if it has entered.
+    async fn prepare_to_wait_for(&self, table_lock: TableLock) -> Result<Option<SchemaVersion>> {
+        let is_in_crowd = {
+            let State { attempt, buffer, .. } = &*self.state();
+            if !attempt.premises.has_rows() || attempt.is_in_chain() {
+                return Ok(None);
+            }
+            let is_crowded = |&at: &usize| self.0.engine.is_crowded(&buffer.slots()[at].row);
+            attempt.premises.rows().iter().any(is_crowded)
+        };
+        if is_in_crowd {
+            return self.glimpse_premises().await.map(|()| None);
+        }
+        for pause in PAUSES_MS {
+            tokio::time::sleep(Duration::from_millis(pause)).await;
+            self.0.interrupt.check()?;
+            if let Some(version) = self.try_enter(table_lock)? {
+                return Ok(Some(version));
+            }
+        }
+        self.lock_premises(Sequel::Unknown).await.map(|()| None)
     }
 
     /// Takes table locks that together make one of PostgreSQL's. Until it has them all, one whom it waits for may go first.
