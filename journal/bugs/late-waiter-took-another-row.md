@@ -15,7 +15,7 @@ Shown by `late_waiter_writes_to_another_row.py`, with half a second of lost pack
 **Fix.** The refusal says since when the statement has waited, and a mark of the key after that gives 40001
 ([the design](../rows-that-change-their-key.md)). A change of a unique key turns waiters away as a deletion does.
 
-Tests: `cluster/replaced_rows.rs`, `racing/unique-key-changes-hands.txt`, `racing/moved-rows.txt`, and
+Tests: `cluster/replaced_rows.rs`, `racing/unique-key-changes-hands.txt`, `queueing/moved-rows.txt`, and
 `survivors.rs::a_waiter_that_asks_again_is_given_only_the_row_that_it_waited_for`.
 
 Cost: a byte in each lock request, and no message. A request that asks again after a wait for another row costs its owner two lookups. A statement that was turned

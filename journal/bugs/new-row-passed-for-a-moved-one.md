@@ -9,4 +9,4 @@ Nothing says where a row has gone, so the check took any row for it that differe
 arrives, and only a row with that mark, and no other, passes. Anything else gives 40001. Two rows that both move, and exchange their unique keys, and are alike in
 all else, still can't be told apart.
 
-Test: the twins in `crates/sql/pgwire/tests/scenarios/racing/moved-rows.txt`. Their first case gave `UPDATE 1` on `a10f0c9d`.
+Test: the twins in `crates/sql/pgwire/tests/scenarios/queueing/moved-rows.txt`. Their first case gave `UPDATE 1` on `a10f0c9d`.

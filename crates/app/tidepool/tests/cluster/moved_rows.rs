@@ -118,6 +118,21 @@ fn a_move_that_has_spilled_fails_its_waiter() {
 }
 
 #[test]
+fn no_other_row_passes_for_one_whose_move_has_spilled() {
+    let cluster = start("--nodes 3");
+    let rekey =
+        "SET LOCAL tidepool.transaction_memory = 0; UPDATE t SET id = 2, name = 'two' WHERE id = 1";
+    for takeover in
+        ["INSERT INTO t VALUES (1, 2, 'one', 0)", "UPDATE t SET id = 1, name = 'one' WHERE id = 5"]
+    {
+        for sql in WAITERS {
+            let answer = outcome(&cluster, [rekey, takeover], "SELECT", sql);
+            assert_eq!(answer, "ERROR 40001", "{takeover}; {sql}");
+        }
+    }
+}
+
+#[test]
 fn an_upsert_and_a_handler_go_on_after_the_move() {
     let cluster = start("--nodes 3");
     let upsert =
