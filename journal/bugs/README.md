@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 959: 930 fixed, 9 refused, 7 left, 13 no bug.
+Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -150,6 +150,7 @@ Of 959: 930 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A single backup gave up when its bucket was busy for seconds](single-backup-ends-at-a-short-outage.md) | fixed |
 | stop | [A standby needed its old folder to cross to a new one](standby-needs-the-old-folder-to-cross.md) | fixed |
 | stop | [A backup could wait a day for a silent bucket at its start](test-of-a-place-had-no-timeout.md) | fixed |
+| stop | [Among many stores, a backup was told that no node had joined](tools-ask-stores-that-do-not-vote.md) | fixed |
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
 | promise | [While one backup was away, another's archive needed `--accept-loss`](absent-backup-makes-another-seem-behind.md) | fixed |
 | promise | [Giving up stores that don't vote left a series running over lost commits](accepted-loss-does-not-end-a-series.md) | fixed |

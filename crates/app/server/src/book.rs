@@ -119,7 +119,40 @@ impl StoreBook {
             });
             2 * telling.count() > self.addresses.all().len().min(FEW_STORES)
         };
-        self.newest_state(self.ask_around(secret, is_enough).await)
+        let are_few = || self.map().stores.len() <= FEW_STORES;
+        if are_few() {
+            let answers = self.ask_around(secret, is_enough).await;
+            // They may have brought the first map.
+            if are_few() {
+                return self.newest_state(answers);
+            }
+        }
+        self.state_of_voters(secret).await
+    }
+
+    /// Among many stores, only the voters follow the control plane. The others have an old state, or none.
+    async fn state_of_voters(&self, secret: &Secret) -> Result<State, ServerError> {
+        let (map, addresses) = (self.map(), self.addresses.all());
+        let voters = Vec::from_iter(map.voters().filter_map(|it| addresses.get(&it).cloned()));
+        let mut asking = FuturesUnordered::new();
+        for address in &voters {
+            asking.push(async move {
+                (address.clone(), ask_store(address, secret, ForStore::Status).await)
+            });
+        }
+        let still_votes = |status: &&StoreStatus| {
+            status.control.as_ref().is_some_and(|it| it.state.cluster == map.cluster)
+                && status.map.voters().any(|it| Some(it) == status.id)
+        };
+        let mut answers = Answers::new();
+        while let Some((address, answer)) = asking.next().await {
+            answers.insert(address, answer);
+            if 2 * answers.values().flatten().filter(still_votes).count() > voters.len() {
+                self.hear(&answers, FEW_STORES);
+                return self.newest_state(answers);
+            }
+        }
+        self.state(secret).await
     }
 
     fn newest_state(&self, answers: Answers) -> Result<State, ServerError> {

@@ -4,8 +4,9 @@ use serde_json::{Value, json};
 use tidepool_local::{Manifest, Role};
 use tidepool_testbed::{Cluster, eventually, fail, succeed};
 
+use crate::archives::operator_of;
 use crate::stores::{another_store, edit_manifest, set_flag};
-use crate::{Load, start_with_bank};
+use crate::{Load, start, start_with_bank};
 
 pub fn status(cluster: &Cluster) -> Value {
     serde_json::from_slice(&cluster.tidepool(&["status", "--json"]).output().unwrap().stdout)
@@ -164,6 +165,19 @@ fn every_store_is_replaced_and_nothing_else_restarts() {
     cluster.down();
     cluster.up();
     succeed(&mut cluster.tidepool(&["check"]));
+}
+
+/// Of so many, twelve at random often include no voter.
+#[test]
+fn tools_find_the_nodes_among_many_stores() {
+    let cluster = start("--stores 36 --nodes 1 --threads 1 --cache-mib 16");
+    let (known, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
+    for _ in 0..60 {
+        // A new one has no map yet.
+        for operator in [&known, &operator_of(&cluster)] {
+            assert_eq!(runtime.block_on(operator.node_statuses()).unwrap().1.len(), 1);
+        }
+    }
 }
 
 /// Past twelve, the stores talk less among themselves, and a node's threads share their links for pages.
