@@ -37,7 +37,11 @@ pub struct RestoreOptions {
     #[arg(long, env = "TIDEPOOL_RESTORE_AT")]
     at: Option<jiff::Timestamp>,
     /// Restore the rows of this table only, and leave the others empty. Can be repeated
-    #[arg(long = "table", value_name = "[[DATABASE.]SCHEMA.]TABLE")]
+    #[arg(
+        long = "table",
+        value_name = "[[DATABASE.]SCHEMA.]TABLE",
+        env = "TIDEPOOL_RESTORE_TABLE"
+    )]
     tables: Vec<String>,
     /// Restore the latest state that can be had, even if the archive shows that the cluster went on after it
     #[arg(long, env = "TIDEPOOL_RESTORE_ACCEPT_LOSS")]

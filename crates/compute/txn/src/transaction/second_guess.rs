@@ -244,6 +244,9 @@ impl Transaction {
     /// For a statement that is about to fail on a row that it has only seen. It must wait for a writer who could mend that,
     /// so it assumes that there is none, and says whether it could. If it writes the row after all, the transaction runs again.
     pub fn assume_failure(&self, row: &RowKey, seen: &Row, increment: Increment) -> Result<bool> {
+        if planted!(sql_sighting_is_written) {
+            return Ok(true);
+        }
         let state = &mut *self.usable_state()?;
         let Some(opposite) =
             opposite_of(&increment, seen).filter(|_| state.may_assume_opposite(row))

@@ -68,7 +68,7 @@ ERROR 23503: update or delete on table "account" violates foreign key constraint
 > UPDATE account SET id = 7, name = upper(name) WHERE name = 'four' RETURNING * \requests
 7 | 1.00 | 0 | FOUR
 UPDATE 1
-(requests: 10)
+(requests: 9)
 > UPDATE account SET version = 1 WHERE name = 'four' \requests
 UPDATE 0
 (requests: 3)
