@@ -95,3 +95,81 @@ Two things can't be done whole there:
 - **`tidepool check`** reads 384 pages at a time, which is hours for 410 million. A patched one will read all inner pages, and a sample of the leaves.
 
 **On 96 nodes.** Do ordered ids reach 70% of the rate with a `CACHE`, and does that reach a million a second? Release 0.4 had 42,000 and 663,000, and stalled at no smaller size.
+
+## Release 0.6 with 3 TB
+
+**The goal is missed.** Both runs of ten minutes did about 79,000 a second, of 150,000. The backup stalled within half a minute of load in all three runs, and the check never finished. No transfer was lost.
+It took 534 core-hours. There were three builds, all with link-time optimization, on the same data:
+
+| Run | Build | Offered; seconds | Done | What else was done |
+|---|---|---|---|---|
+| 1 | `8fd0b5f8` | 150,000; 600 | 79,893 | A hopeless node was stopped at once. `ranked_draws` was off from second 75 to 366, and the backup was retired at 290. A second store was destroyed at about 577 |
+| 2 | That, with ranks that outlive an epoch, tags of 20 bits, and the first mend of the backup | 150,000; 600 | 78,518 | The backup was retired at second 202. The sampled check ran from about 515 |
+| 3 | `0544d2f4`, with 23 nodes and cold caches | 75,000; 150 | 55,186 | The backup was retired at second 28. The sampled check ran until 90 |
+
+So only their first parts are the test as it was asked. The first two had a node killed at second 80 and started at 110, one delayed by 100 ms from 170 to 200, a store destroyed at 260, and a zone silent from 400 to 425.
+The third had only a death at 50, and the zone from 80 to 105. Before the first two, the slowest node machine of each zone's nine was left out.
+
+The null program ran three times for 15 s, at 165,000 requests a second. Its p50, p99 and longest wait were 25, 460 and 1,663 ms; 24, 496 and 2,357; and 20, 196 and 532.
+After every run, the stored transfers equalled the acknowledged ones. The whole audit passed after the first. After the third its sums were made by hand, for lack of time, and agreed; the history was not read again.
+
+**There was no room to begin with.** Undisturbed, 60,000 clients got 154,000 a second for 17 s of a trial that averaged 112,000, and 166,000 for 15 s of run 2. Shards ran 35 to 60% of the time, and nodes sent 25,000 to 35,000 packets a second, which is near the tunnels' limit.
+Often three to six nodes lost over a third of their time to their hosts. Only 75 of the second run's seconds came within 2% of the offer.
+
+| Fault | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A node dies | closed for 2.0 s | 13 s | 0.4 s, and the rate was back after 2 |
+| A node is slow | nothing clear | the cluster was closed already | |
+| A store is lost | healed within 90 s | within 100 s | |
+| A zone is silent | closed for 46 s | no commit for 3 s, then 75,000, and 35,000 after its return | closed for 1.1 s, then 46,000, and 25,000 after its return |
+
+### What was found and mended
+
+- **Tags of 16 bits collided.** With 60,000 transfers in flight, 35 to 50% lost their ranks whenever something was slow. With 20 bits it was 3 to 12%. Undisturbed, turning ranks off gained at most 9%, while the caches were still warming.
+- **The backup,** for three reasons, each of which hid the next: [links to every store for each log, and answers cut off after 2 s](bugs/a-reader-of-logs-calls-every-store.md), and [stores that don't know the members](bugs/tools-ask-stores-that-do-not-vote.md).
+  The spool did not fill either, as it reads the logs in the same way. **No run had all three mends.** In run 2 the backup's segments also took longer and longer before it failed, on a machine of 4 cores.
+- **[The check called all stores at once](bugs/check-calls-all-stores-at-once.md).** With that mended, the sample found nothing wrong in the small tables, and in 300,000 pages of `transfers`, until the zone fell silent and stores stopped answering it.
+  It read 1,600 pages a second under load, far fewer than we had reckoned. The patch skipped the leaves of all but one parent in a thousand, and the comparison of `transfers` with its index. It was not kept.
+- **Stores of one core were made voters** when the zone went, and then stopped answering for their pages. No one is drafted now while a zone is lost. In run 3 all slices had a quorum until the zone returned.
+
+### What is left
+
+- **A third of the rate after a change of duties.** In run 2, the dips that we traced each began with an epoch that demoted or restored a node, and lasted up to 37 s. A commit then waited 0.9 s, and nearly all clients finished together, in waves.
+  The log's wait was normal, no shard was full, and there was no backup by then. The waves look like [those on 96 nodes](#release-06-on-96-nodes). One machine was restored twice only to be demoted 3 s later.
+- **A recovery replays all that the logs keep for a backup.** With 80 MB on each node, a replay took 8 s. Nodes were evicted during it as cut off from their peers, and each eviction began it again. So the cluster was once closed for 26 s.
+- **Stores' faults get nodes evicted.** Near the end of run 1 one store was too busy to answer, and we destroyed another, sick one that shared slices with it. That was our mistake. 22 of 23 sound nodes were then evicted within 3 s,
+  as cut off from their pages, and the cluster was closed for 18 s. Probably each reported the cut before most others had.
+- **A zone's return** is worse than its loss. Stores of one core did not answer while their peers caught up from them, so slices lacked a quorum on and off for 30 s or more.
+- **The history's own queue** gave out about 140 parts a second however many asked, since its condition on `taken` makes [SKIP LOCKED scan](taking-from-a-queue.md). With 630 jobs it gave 70, and their traffic got six nodes evicted.
+
+**A wrong step.** Turning `ranked_draws` off in run 1 did not reach the node that was restarted. The mix of sharers and a chain probably caused that run's slow fall to 60,000, so it says nothing about full caches.
+
+## Release 0.6 on 96 nodes
+
+**Both goals are missed.** Ordered ids did 37,202 a second, which is 15 to 22% of the two runs with a `CACHE`, and those did not pass 625,000 in any second. [Scaling](../docs/scaling.md#96-nodes) has the runs. They took 239 core-hours.
+Release 0.5 and the null program were not run beside them, since the budget went to the second fault below. The run with lazy increments has a `CACHE` only because the ALTER before it failed.
+
+**Ordered ids** passed 400,000 a second in the warm-up. Then about 64,000 commits came every 2.3 s, with none between. Shards ran a tenth of the time, the coordinator's a quarter.
+The waits were in the commit, and not for the log or the sequence, so the small stock was not the cause. One commit in twelve had lost a rank. A third as many clients gave shorter waves, and twice the rate.
+There are two suspects. A rank may be awaited for up to 2.5 s. And a whole wave lands on the table's last leaf, which 0.4 had in common with this. A run with `ranked_draws` off would tell them apart.
+
+**With a `CACHE`,** the runs did 512,000 a second for 14 s and 410,000 for 33 s. Then one shard ran without a pause, its node was evicted, and exited 20 s later as stuck. The next did the same about every 10 s, until the clients had left.
+The first run lost ten nodes so, and 111,227 transfers had an unknown outcome. In the second we sampled such shards: they were in `RowLocks::decide`, going through a row's holders (`unstamped_before`) or its increments (`History::row_after`).
+So each request for a row costs as much as its sharers are many, and once its owner is late, most clients end up there. We did not count them. The row passes to the next owner with its crowd.
+
+**Next:** keep a sum of a row's increments and a count of its unstamped holders, or bound its sharers. Then trace a wave. Both should show on one machine with 100,000 clients and a delay.
+
+### Release 0.4, for comparison
+
+Single runs of 12 s, or 6 in the last column, on nodes of 4 cores with 1,200 clients each (800 in the third column, and 288 in all in the last). Such runs end before a crowd has gathered, so their `CACHE` column says nothing about a minute.
+Transfers a second, with the gain over the row above and the p99 in ms:
+
+| Nodes | Pipelined, by default | Pipelined, `CACHE 100000` | Interactive, hot tables declared | Interactive, by default |
+|---|---|---|---|---|
+| 3 | 38,000 (179) | 64,800 (129) | 14,700 (1,770) | 6,600 (101) |
+| 6 | 73,300 ×1.93 (230) | 104,000 ×1.60 (137) | 22,600 ×1.54 (2,080) | 8,200 (76) |
+| 12 | 119,000 ×1.62 (311) | 169,700 ×1.63 (223) | 41,800 ×1.85 (1,550) | 10,700 (75) |
+| 24 | 203,500 ×1.71 (328) | 296,900 ×1.75 (258) | 72,600 ×1.74 (2,060) | 8,300 (273) |
+| 48 | 322,300 ×1.58 (3,330) | 443,900 ×1.49 (760) | 110,500 ×1.52 (4,070) | 8,800 (134) |
+| 96 | **42,100** (40,700) | 663,400 ×1.49 (2,880) | **52,600** (9,900) | not run |
+| PostgreSQL 18 | 5,500 (27) | | | 3,400 (36) |

@@ -142,7 +142,21 @@ The wait for the sequence grew from 3.2 ms to 23.8, as a ranked draw is a trip t
 **The question.** Do 12 nodes carry 75,000 offered transfers a second with ordered ids, with a p50 and a p99 within 1.5 times the null program's? And is this build faster than `d6ca74a0` on the same machines?
 One machine can't say: its cores are full before that rate, once a delay is added, and its stand-in only imitates stolen time. The smallest cluster that can is 12 nodes of 4 cores, as in the first such run, with 3 stores and 4 loaders.
 
-**The answer: they carry it on nodes of 8 cores, at two to three times the null program's median, and no faster than `d6ca74a0`.** [Scaling](../docs/scaling.md#twelve-nodes-at-the-targets-rate) has each run. They took 41 core-hours.
+**The answer: they carry it on nodes of 8 cores, at two to three times the null program's median, and no faster than `d6ca74a0`.** The runs took 41 core-hours, and are in this order:
+
+| Nodes | Program | Done, a second | p50 in ms | p99 | Of the nodes' time, their hosts took |
+|---|---|---|---|---|---|
+| 8 cores, `--threads 4` | null, for 20 s | 75,000 | 9 | 43 | |
+| | this release, for 60 s | 75,112 | 29 | 155 | 12% |
+| | 0.5 | 75,053 | 26 | 99 | 8% |
+| | this release | 75,038 | 39 | 626 | 14% |
+| | null | 75,000 | 19 | 134 | |
+| | this release, pinned | 76,767 | 48 | 3,566 | 14% |
+| | 0.5 | 74,932 | 31 | 121 | 12% |
+| 4 cores, `--threads 3` | null, for 30 s | 75,000 | 22 | 174 | |
+| | this release | 74,031 | 4,608 | 12,894 | 16% |
+| | 0.5 | 72,147 | 820 | 12,370 | 14% |
+
 Nodes of 4 cores were too small for either build: their shards waited for a core a quarter of the time, behind the tunnels. So the cluster was exchanged for one of 8.
 
 | For a transfer, in the second pair of runs | This build | `d6ca74a0` |

@@ -10,6 +10,6 @@ The backup's pace also asked every store for its status four times a second.
 A shelved log's reader now calls only that log's stores, and former members' logs share one client. The pace asks a few stores for the members.
 
 With that mended, the next run showed a second cause. A node hung up 2 s after it had sent an answer, whether or not that had arrived. The excerpts of 96 logs shared the backup's one link, so some took longer,
-and each try began anew with more to read. A node now waits until the asker hangs up or falls silent, and 24 logs are read at a time. That has not run at this size.
+and each try began anew with more to read. A node now waits until the asker hangs up or falls silent, and 24 logs are read at a time. [A third cause](tools-ask-stores-that-do-not-vote.md) then stopped the last run.
 
 **Test.** `a_reader_of_one_log_calls_only_its_stores`, in `app/server/src/store_links.rs`.
