@@ -48,6 +48,9 @@ for program in ./other tidepool; do sleep 6; $program rollout --dir "$TIDEPOOL_D
 
 The goal was under a second. Each rollout took 3 to 4 s, and was followed within three seconds by another wait of 128 to 164 ms, which was not traced.
 
+**Between two real builds.** 24 nodes went from `e00529ee` to `0544d2f4` and back, at 1,000 transfers a second. Their messages between nodes differ. All 27 processes and the load shared four cores of a busy machine.
+No commit was unknown or failed, and the audit passed. The longest wait was 2.0 s, in this one run, so the goal has been met only with the copy above, and on 32 cores.
+
 ## What is left
 
 - Of two commands that roll out the same build at once, one may fail with a closed link.
