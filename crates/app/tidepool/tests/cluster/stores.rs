@@ -129,24 +129,24 @@ fn the_space_of_deleted_rows_comes_back() {
     let live_bytes = || pages_metric(&cluster, "store0", "live_bytes");
     let mut client = cluster.connect(0);
     client.batch_execute("CREATE TABLE notes (id int PRIMARY KEY, note text)").unwrap();
-    for first in (0..100_000).step_by(10_000) {
+    for first in (0..400_000).step_by(10_000) {
         let rows = format!("generate_series({first}, {first} + 9999) n");
         let insert =
             format!("INSERT INTO notes SELECT n, md5(n::text) || md5('.' || n) FROM {rows}");
         client.batch_execute(&insert).unwrap();
     }
-    eventually("the rows are stored", || live_bytes() > 3_000_000);
+    eventually("the rows are stored", || live_bytes() > 12_000_000);
 
     let mut auditor = cluster.connect(1);
     auditor.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM notes").unwrap();
-    client.batch_execute("DELETE FROM notes WHERE id % 20 > 0 OR id > 80000").unwrap();
-    assert_eq!(rows(&mut auditor, "SELECT count(*) FROM notes"), ["100000"]);
+    client.batch_execute("DELETE FROM notes WHERE id % 20 > 0 OR id > 320000").unwrap();
+    assert_eq!(rows(&mut auditor, "SELECT count(*) FROM notes"), ["400000"]);
     auditor.batch_execute("COMMIT").unwrap();
-    eventually("most of the space is free", || live_bytes() < 700_000);
-    // The rows that are left lay on about a thousand leaves, and would fit on fifty.
+    eventually("most of the space is free", || live_bytes() < 2_800_000);
+    // The rows that are left lay on about four thousand leaves. Some stay by lot, and with fewer rows that luck would decide.
     let scan = "SELECT count(*) FROM notes";
-    eventually("the leaves are merged", || crate::queues::pages_visited(&mut client, scan) < 250);
-    assert_eq!(rows(&mut client, scan), ["4001"]);
+    eventually("the leaves are merged", || crate::queues::pages_visited(&mut client, scan) < 1000);
+    assert_eq!(rows(&mut client, scan), ["16001"]);
 }
 
 #[test]
