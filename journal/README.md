@@ -145,6 +145,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Payday: fewer bytes, page writes and cache misses](payday-bytes-and-misses.md)
 - [Have the new mechanisms slowed anything?](nothing-slower.md)
 - [The package against PostgreSQL 18.6](the-package-measured.md)
+- [Release 0.6, against 0.5, the first version and PostgreSQL](release-0.6-measured.md)
 - [Event loops rest while CPU is short](resting-event-loops.md)
 - [Cold caches, and who gets a core](cores-and-caches.md)
 - [One host, many threads](one-host-many-threads.md)

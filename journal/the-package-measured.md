@@ -1,7 +1,7 @@
 # The package against PostgreSQL 18.6
 
 One fresh machine of 32 cores (AMD EPYC), and `scripts/package` on `cdaaf210`. That lacks `df04dd81`, which changes when a commit with a hot row sends its installs.
-[The benchmarks](../docs/benchmarks.md) have every run that gave a result, and `benchmarks/results` each one's costs, rounded and copied from what the runs printed. tidepool went first in each pair.
+As of `e00529ee`, docs/benchmarks.md has every run that gave a result, and `benchmarks/results` each one's costs, rounded and copied from what the runs printed. tidepool went first in each pair.
 
 Of the goals, `bank-call` (2.5), `bank-recent` (1) and five of the seven other banks (1.3) are met. The rest are missed: `orm`, `payday-interactive` and `bank-statements` (2.2), `browse` (2), `outbox` (3), `journal` (4.5),
 `journal-hot` (18), `touched` (6), `payday` (7), `tpcb` (2.5) and `sysbench` (1.1). The two runs of `payday` that kept to the limit come to 5.5. In one run of `other-remit`, which is REPEATABLE READ, `pgbench` gave up on two transactions.
