@@ -132,3 +132,4 @@ A doomed waiter now fails at once, so it tries ten times as often, and a retry h
 
 `other-wallet` at 168 clients, `other-books` at 312 and `other-moves` at 192 have a p99 of 50 to 160 ms, with a p50 of 10 to 17. So has `d6ca74a0` (67, 173 and 43 ms), so that is no new loss.
 `other-holds` at 144 seemed to have lost 9% on a busy host. On a quiet one it did 17,628 a second against 18,012, with 22.7 frames against 19.1.
+Taking turns on the busy host had blamed `chains` (1.4 times the rate without them, with quartiles of 0.96 and 1.81). On the quiet one, `chains=off` did only 16,372.
