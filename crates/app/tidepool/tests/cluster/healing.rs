@@ -170,7 +170,7 @@ fn every_store_is_replaced_and_nothing_else_restarts() {
 /// Of so many, twelve at random often include no voter.
 #[test]
 fn tools_find_the_nodes_among_many_stores() {
-    let cluster = start("--stores 36 --nodes 1 --threads 1 --cache-mib 16");
+    let cluster = start("--stores 33 --nodes 1 --threads 1 --cache-mib 16");
     let (known, runtime) = (operator_of(&cluster), tokio::runtime::Runtime::new().unwrap());
     for _ in 0..60 {
         // A new one has no map yet.
