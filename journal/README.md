@@ -237,6 +237,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Which caveats about access are holes](caveats-about-access.md)
 - [The audit trail fails closed](audit-fails-closed.md)
 - [One auditor, one client, and planted bugs as switches](one-auditor.md)
+- [The last audit of release 0.6](audits/release-0.6.md), and [the earlier ones](audits)
 - [Models of ordered ids, lazy turns, lazy replay and the stores' register](models-of-the-fourth-design.md)
 - [SQL in the simulator](sql-in-the-simulator.md)
 - [Running other people's test suites](applications.md)
