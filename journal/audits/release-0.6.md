@@ -5,8 +5,9 @@ the wait for a table, tools among more than twelve stores, and some refusals in 
 
 **No record that was checked shows a lost commit, or a stale, torn or wrong row. But the audit did not pass.** On B, three campaigns failed because requests waited for over 60 s, one could not begin, and one seed of the simulator failed.
 One old wrong answer was found, and is not fixed.
+[Later, with cores to spare](#later-runs), those three campaigns passed with the same seeds. That points to starvation, and clears no failure.
 
-Builds and other tests shared the 32 cores, at a load of 50 to 200, and the host kept 4 to 33% of their time. So the rates were hundreds or a few thousand a second, and no bound on time was tested fairly.
+But for those later runs, builds and other tests shared the 32 cores, at a load of 50 to 200, and the host kept 4 to 33% of their time. So the rates were hundreds or a few thousand a second, and no bound on time was tested fairly.
 
 ## Method
 
@@ -52,10 +53,9 @@ Random scripts of a holder and two waiters also ran on PostgreSQL 18 and on the 
 | It serves again, and only a lock keeps a request waiting | B | It always served again. **Requests took over 60 s** (1) |
 | Waiters keep their order, and workers add no deadlock | B | **Broken** (1, 3, 6) |
 | PostgreSQL's answer or an error | B | **Broken** (4). Both replays of PostgreSQL's tests pass (5) |
-| A new slot's copy fits its stream; 14 nodes | | Not checked: those records were lost (1) |
-| The checks can fail (the tester's 57 lies) | | Not checked: that needs a record of `everything` |
+| A new slot's copy fits its stream; all of this on 14 nodes | B | Kept in the later runs. The first records were lost (1) |
 | Imports, logins, roles, the audit trail, encryption, memory limits | A | Only by the reproductions of earlier bugs |
-| Frozen clocks, S3, an unmounted repository, `standby --delay`, status and alerts, the packaged program, all figures for speed | | Not checked |
+| Frozen clocks, S3, an unmounted repository, the delay of `standby --delay`, status and alerts, all figures for speed | | Not checked |
 
 ## Every campaign
 
@@ -89,7 +89,28 @@ Each had one run. The seeds were fresh, but for 31337, which failed in [the audi
 
 The simulator ran 611 fresh seeds on B: 300 plain, 100 `--sql`, 60 each `--turns` and `--ranks`, 40 `--chains`, 30 with random shortcuts, 12 `--spills`, 4 each `--steady` and `--outages`, and one `--payday`. One failed (3).
 
-Of 448 reproductions of earlier bugs, 444 were right on A (7). One more needs the machine to itself, and did not run.
+Of 448 reproductions of earlier bugs, 444 were right on A (7). One more, `unrelated_ddl_keeps_a_convoy_alive`, needs the machine to itself, and was stopped after 200 s.
+
+### Later runs
+
+The machine was otherwise idle, and each campaign had eight cores, except that the first four rows ran beside CI. *Package* is B as `scripts/package` builds it, with profiles and BOLT. All passed.
+
+| Build | Campaign | Seed | Faults | Operations |
+|---|---|---|---|---|
+| B | `slots`, again | 31907 | 25 | 41,729 |
+| Package | `movers`, with `standby --delay 5s` | 24344 | 37 | 124,291 |
+| Package | The upgrade | 31966 | 31 | 113,415 |
+| Package | `power` | 30342 | 25 | 83,828 |
+| Package | Lazy increments | 11821 | 34 | 574,396 |
+| Package | `quiet` | 29331 | 42 | 1,132,026 |
+| Package | `everything` | 24324 | 41 | 208,602 |
+| B | `everything`, again | 31337 | 40 | 117,926 |
+| B | `everything` | 29944 | 37 | 155,594 |
+| B | `many-nodes`, again | 7847 | 61 | 414,170 |
+| B | `stores` | 30965 | 58 | 480,575 |
+| B | `operator` | 13864 | 9 | 471,384 |
+
+The tester caught all 57 of its own lies in the record of seed 31337. The three reproductions of the last release's wrong answers were right on B, as were the first three scripts of failure 7.
 
 ## Every failure
 
