@@ -40,7 +40,7 @@ fn damage_all(cluster: &Cluster, bytes: &[u8]) -> usize {
 
 #[test]
 fn a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table() {
-    let environment = [("TIDEPOOL_SHORTCUTS", "late_installs=on")];
+    let environment = [("TIDEPOOL_SHORTCUTS", "lazy_replay=on,late_installs=on")];
     let arguments = words("--nodes 2 --threads 1 --placement pages");
     let cluster = Cluster::start_in(&environment, TIDEPOOL, &arguments);
     let scan = Vec::from_iter(rand::random_iter::<u8>().take(200));

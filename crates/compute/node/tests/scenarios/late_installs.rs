@@ -12,7 +12,8 @@ use crate::cluster::{Cluster, TREE, commit, key, lock, put, value_of};
 use crate::intents::{begin_large, finish, spill};
 
 fn switched_on() -> ThreadShortcuts {
-    Shortcuts::current().with(Shortcut::LateInstalls, true).set_for_thread()
+    let lazily = Shortcuts::current().with(Shortcut::LazyReplay, true);
+    lazily.with(Shortcut::LateInstalls, true).set_for_thread()
 }
 
 /// Node 4 has the table, and has just taken `rows` from node 1. Node 2 has a page too, so a replay must install those.

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use tidepool_base::shortcuts::{Shortcut, Shortcuts};
+use tidepool_base::shortcuts::{Shortcut, Shortcuts, ThreadShortcuts};
 use tidepool_base::switches::Planted;
 use tidepool_base::{Change, Edit, Increment, TreeId};
 use tidepool_node::Config;
 use tidepool_protocol::{Premise, Reply, Request, RowKey, Write};
 
 use crate::cluster::{Cluster, TREE, commit, delete, key, put};
+
+fn switched_on() -> ThreadShortcuts {
+    Shortcuts::current().with(Shortcut::LazyReplay, true).set_for_thread()
+}
 
 /// Rows 0 to 99 are stored, on about ten leaves. The last node is home to all, and saves nothing more during a test.
 fn start(nodes: u32, configure: fn(&mut Config)) -> Cluster {
@@ -37,6 +41,7 @@ fn sum(cluster: &mut Cluster, node: u32) -> i64 {
 
 #[test]
 fn other_tables_are_served_while_the_lost_pages_cannot_be_read() {
+    let _lazily = switched_on();
     for dead in [&[3][..], &[1, 3], &[1, 2, 3]] {
         let mut cluster = start(3, |_| {});
         cluster.commit(1, (0..100).map(|number| put(number, 1)));
@@ -56,6 +61,7 @@ fn other_tables_are_served_while_the_lost_pages_cannot_be_read() {
 
 #[test]
 fn increments_that_are_pending_through_several_deaths_count_once() {
+    let _lazily = switched_on();
     let sum_at_the_end = || {
         let mut cluster = start(5, |_| {});
         (1..=5).for_each(|node| cluster.commit(node, (0..100).step_by(10).map(add_one)));
@@ -79,6 +85,7 @@ fn increments_that_are_pending_through_several_deaths_count_once() {
 /// The stored heir is from before it absorbed the leaves on its right, so the write lies beyond its fences.
 #[test]
 fn an_heir_takes_the_pending_writes_of_a_retired_leaf() {
+    let _lazily = switched_on();
     let sum_at_the_end = || {
         let mut cluster = start(2, |_| {});
         cluster.commit(1, (35..65).map(delete));
@@ -96,6 +103,7 @@ fn an_heir_takes_the_pending_writes_of_a_retired_leaf() {
 
 #[test]
 fn a_cached_page_gets_a_dead_writers_last_commit_before_anyone_opens() {
+    let _lazily = switched_on();
     let value_at_the_end = || {
         let mut cluster = start(3, |_| {});
         let writer = cluster.begin(2);
@@ -112,6 +120,7 @@ fn a_cached_page_gets_a_dead_writers_last_commit_before_anyone_opens() {
 /// The stored leaf has a later deletion of another key. Once it had forgotten that, it would decline the insert.
 #[test]
 fn a_leaf_is_not_pruned_before_it_has_its_pending_writes() {
+    let _lazily = switched_on();
     let value_at_the_end = || {
         let mut cluster = start(3, |_| {});
         let writer = cluster.begin(2);
@@ -136,6 +145,7 @@ fn a_leaf_is_not_pruned_before_it_has_its_pending_writes() {
 
 #[test]
 fn a_replay_that_has_too_much_to_keep_installs_it_all() {
+    let _lazily = switched_on();
     let sum_at_the_end = || {
         let mut cluster = start(4, |config| config.cache.max_pending_bytes = 1000);
         (1..=3).for_each(|node| cluster.commit(node, (0..100).map(add_one)));
@@ -152,6 +162,7 @@ fn a_replay_that_has_too_much_to_keep_installs_it_all() {
 /// Leaves are loaded without asking, and node 2's writes to them are still to come when it dies.
 #[test]
 fn a_replay_stays_eager_until_one_has_ended() {
+    let _lazily = switched_on();
     let sum_at_the_end = || {
         let eagerly = Shortcuts::current().with(Shortcut::LazyReplay, false).set_for_thread();
         let mut cluster = start(4, |_| {});
@@ -173,6 +184,7 @@ fn a_replay_stays_eager_until_one_has_ended() {
 /// Row 100 is only pending. A second replay would be eager, and the lock would get to the leaf before the row does.
 #[test]
 fn a_lock_that_is_being_taken_again_sees_pending_writes_after_a_join() {
+    let _lazily = switched_on();
     let commits = || {
         let mut cluster = start(3, |_| {});
         cluster.commit(1, [put(100, 1)]);
@@ -201,6 +213,7 @@ fn a_lock_that_is_being_taken_again_sees_pending_writes_after_a_join() {
 
 #[test]
 fn outlines_outlast_the_death_of_another_node() {
+    let _lazily = switched_on();
     let mut cluster = start(3, |config| {
         (config.cache.page_bytes, config.cache.cache_bytes) = (4096, 16 << 10);
     });
