@@ -17,6 +17,27 @@ fn admin_and_clerk(cluster: &Cluster) -> (Client, Client) {
 }
 
 #[test]
+fn a_prepared_set_needs_the_right_when_it_runs() {
+    let cluster = start("--nodes 2");
+    let admin = &mut cluster.connect(1);
+    rows(admin, &format!("CREATE USER dba PASSWORD '{PASSWORD}'"));
+    let mut dba = RawClient::log_in_with(
+        cluster.port(0),
+        PASSWORD,
+        &[("user", "dba"), ("database", "tidepool")],
+    )
+    .unwrap();
+    let statements =
+        ["SET session_replication_role = replica", "RESET pgaudit.log", "SET ROLE tidepool"];
+    for sql in statements {
+        rows(admin, "ALTER ROLE dba SUPERUSER");
+        dba.parse(sql, sql).sync().lines();
+        rows(admin, "ALTER ROLE dba NOSUPERUSER");
+        assert_eq!(dba.bind("", sql, &[]).execute("", 0).sync().lines(), ["ERROR 42501"], "{sql}");
+    }
+}
+
+#[test]
 fn a_role_that_is_denied_holds_no_lock() {
     let cluster = start("--nodes 1");
     let (mut admin, mut clerk) = admin_and_clerk(&cluster);

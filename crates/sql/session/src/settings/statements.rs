@@ -11,9 +11,8 @@ use crate::{Outcome, Session, Severity};
 
 impl Session {
     pub(crate) async fn run_set(&mut self, set: &ast::VariableSetStmt) -> Result<Outcome> {
-        if matches!(set.name.as_str(), "role" | "session_authorization") {
-            self.catalog_session().current().await?;
-        }
+        // It has no plan, so nothing else has looked for news of roles since it was prepared.
+        self.catalog_session().current().await?;
         let command = match set.name.as_str() {
             "TRANSACTION" => Some("SET TRANSACTION"),
             _ => set.is_local.then_some("SET LOCAL"),
