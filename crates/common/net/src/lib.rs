@@ -10,6 +10,7 @@
 //! [`Receiver::receive`] makes one, and only once the kernel has said that there is input.
 
 mod addresses;
+pub mod authorities;
 mod clock;
 pub mod congestion;
 mod connect;

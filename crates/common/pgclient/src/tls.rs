@@ -5,24 +5,22 @@ use std::sync::Arc;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 
 /// Comes before the login. The server answers `S` if it will go on in TLS, and else `N`.
 pub const TLS_REQUEST: [u8; 8] = (8 << 32 | 1234 << 16 | 5679_u64).to_be_bytes();
 
-/// Without `roots`, any certificate is accepted.
-pub fn tls_config(roots: Option<RootCertStore>) -> ClientConfig {
+/// Without a verifier, any certificate is accepted.
+pub fn tls_config(verifier: Option<Arc<dyn ServerCertVerifier>>) -> ClientConfig {
     #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
     let provider = crypto::ring::default_provider();
     let anyone = AnyCertificate(provider.signature_verification_algorithms);
-    let builder = ClientConfig::builder_with_provider(provider.into())
+    ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions");
-    match roots {
-        Some(roots) => builder.with_root_certificates(roots),
-        None => builder.dangerous().with_custom_certificate_verifier(Arc::new(anyone)),
-    }
-    .with_no_client_auth()
+        .expect("ring supports the default versions")
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.unwrap_or_else(|| Arc::new(anyone)))
+        .with_no_client_auth()
 }
 
 /// What libpq does below `verify-ca`: encrypts, without asking who the server is.

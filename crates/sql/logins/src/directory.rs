@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
+use tidepool_net::authorities::refusal_of_certificate;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{error::Elapsed, timeout};
@@ -47,7 +48,10 @@ pub enum DirectoryError {
 
 impl From<io::Error> for DirectoryError {
     fn from(error: io::Error) -> DirectoryError {
-        DirectoryError::Unavailable(error.to_string())
+        DirectoryError::Unavailable(match refusal_of_certificate(&error, "--ldap-ca") {
+            Some(refusal) => format!("its certificate was refused: {refusal}"),
+            None => error.to_string(),
+        })
     }
 }
 

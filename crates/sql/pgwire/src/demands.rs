@@ -79,7 +79,8 @@ pub fn read_directory(options: &ClientOptions) -> Result<Option<Arc<Directory>>,
     let Some(authorities) = &options.ldap_ca else { return Ok(None) };
     let config = rustls::ClientConfig::builder_with_provider(tls::provider())
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(tls::read_authorities(authorities)?.0)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(tls::read_authorities(authorities)?))
         .with_no_client_auth();
     let password = options.ldap_password_file.as_deref().map(read_password).transpose()?;
     Ok(Some(Directory::new(config, password).into()))

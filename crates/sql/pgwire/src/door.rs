@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidepool_net::authorities::refusal_of_certificate;
 use tidepool_session::{Courier, Keepalive};
 use tidepool_txn::panics::contain_future;
 use tidepool_types::{Result, SqlError, SqlState, bail, sql_error};
@@ -18,7 +19,7 @@ use crate::backend::{Output, lost};
 use crate::frontend::{MAX_SMALL_MESSAGE_BYTES, Reader};
 use crate::lobby::Place;
 use crate::socket::{DetachedSocket, Input, Socket, Stream};
-use crate::tls::{Offer, refusal_of_certificate};
+use crate::tls::Offer;
 use crate::{Server, keepalive};
 
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
@@ -177,9 +178,14 @@ fn user_in(startup_packet: &[u8]) -> Option<&str> {
 /// Reads a length that counts itself, and returns what it covers.
 pub(crate) async fn read_packet(socket: &Socket, input: &mut Input) -> Result<Vec<u8>> {
     // The handshake of TLS happens within the first read.
-    input.expect(socket, 4).await.map_err(|error| match refusal_of_certificate(&error) {
-        Some(refusal) => sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{refusal}"),
-        None => lost(error),
+    input.expect(socket, 4).await.map_err(|error| {
+        match refusal_of_certificate(&error, "--tls-client-ca") {
+            Some(refusal) => sql_error!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "the client's certificate was refused: {refusal}"
+            ),
+            None => lost(error),
+        }
     })?;
     let length = u32::from_be_bytes(Reader(input.take(4)).array()?) as usize;
     if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {

@@ -4,43 +4,35 @@
 //! the file. Any other needs a list of its authority that has not expired. Lists expire within days, so their file is read
 //! again whenever it has changed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustls::client::danger::HandshakeSignatureValid;
-use rustls::crypto::CryptoProvider;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientCertVerifierBuilder, VerifierBuilderError, WebPkiClientVerifier};
-use rustls::{
-    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
-    SignatureScheme,
+use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use tidepool_net::authorities::{Authorities, Peer, certificate_error};
+use webpki::{
+    CertRevocationList, ExpirationPolicy, OwnedCertRevocationList, RevocationOptionsBuilder,
+    UnknownStatusPolicy,
 };
 use x509_cert::der::asn1::GeneralizedTime;
-use x509_cert::der::{AnyRef, Tag};
+use x509_cert::der::{AnyRef, Encode, Tag};
 
 use crate::tls::{der_element, der_elements};
 use crate::{SetupError, pem};
-
-const REVOKED: Error = Error::InvalidCertificate(CertificateError::Revoked);
 
 #[derive(Debug)]
 pub struct ClientVerifier {
     pub authorities: Authorities,
     subjects: Vec<DistinguishedName>,
-    current: Mutex<(Option<Edition>, Arc<Lists>)>,
-}
-
-#[derive(Debug)]
-pub struct Authorities {
-    pub roots: Arc<RootCertStore>,
-    pub first_expiry: Option<Duration>,
-    pub lists: Option<PathBuf>,
-    pub provider: Arc<CryptoProvider>,
+    file_of_lists: Option<PathBuf>,
+    /// Those that expire last come first.
+    current: Mutex<(Option<Edition>, Arc<[List]>)>,
 }
 
 /// Differs once a file has been written to or replaced.
@@ -51,39 +43,37 @@ struct Edition {
     changed_at: (i64, i64),
 }
 
-#[derive(Debug)]
-struct Lists {
-    /// Those that expire last come first.
-    all: Vec<List>,
-    /// rustls consults only the first list that has the name of a certificate's authority.
-    verifier: Arc<dyn ClientCertVerifier>,
+impl Edition {
+    fn of(path: &Path) -> Option<Edition> {
+        let file = std::fs::metadata(path).ok()?;
+        let changed_at = (file.ctime(), file.ctime_nsec());
+        Some(Edition { inode: file.ino(), bytes: file.len(), changed_at })
+    }
 }
 
-/// What is read here only chooses the lists that rustls is asked about.
 #[derive(Debug)]
 struct List {
-    encoded: CertificateRevocationListDer<'static>,
+    entries: CertRevocationList<'static>,
     /// As digits, from the century on.
     end: Vec<u8>,
-    serial_numbers: HashSet<Vec<u8>>,
 }
 
 impl List {
-    fn new(encoded: CertificateRevocationListDer<'static>) -> List {
-        // A version, an algorithm, the issuer, two times, and the entries if there are any.
-        let mut fields = signed_fields(&encoded).skip(4);
-        let end = match fields.next().unwrap_or_default() {
+    fn new(encoded: &CertificateRevocationListDer<'_>) -> Result<List, webpki::Error> {
+        // A version, an algorithm, the issuer, and two times.
+        let end = match signed_fields(encoded).nth(4).unwrap_or_default() {
             short if short.len() == "YYMMDDhhmmssZ".len() => [b"20", short].concat(),
             long => long.to_vec(),
         };
-        let entries = der_elements(fields.next().unwrap_or_default());
-        let serial_numbers = entries.filter_map(der_element).map(|it| it.0.to_vec()).collect();
-        drop(fields);
-        List { encoded, end, serial_numbers }
+        Ok(List { entries: OwnedCertRevocationList::from_der(encoded)?.into(), end })
+    }
+
+    fn has(&self, serial_number: &[u8]) -> bool {
+        !matches!(self.entries.find_serial(serial_number), Ok(None))
     }
 
     fn may_name(&self, certificate: &[u8]) -> bool {
-        signed_fields(certificate).nth(1).is_some_and(|it| self.serial_numbers.contains(it))
+        signed_fields(certificate).nth(1).is_some_and(|it| self.has(it))
     }
 }
 
@@ -93,11 +83,11 @@ fn signed_fields(encoded: &[u8]) -> impl Iterator<Item = &[u8]> {
     der_elements(signed.unwrap_or_default().0)
 }
 
-fn read_lists(path: &Path) -> Result<Vec<List>, SetupError> {
+fn read_lists(path: &Path) -> Result<Arc<[List]>, SetupError> {
     let bytes = pem::read(path)?;
     let text = pem::text_of(&bytes);
     let lists = if pem::is_der(&bytes) {
-        Some(vec![bytes.into()])
+        Some(vec![CertificateRevocationListDer::from(bytes)])
     } else {
         // A list in DER that was appended to others would be passed over.
         pem::sections(&text, "X509 CRL").filter(|_| !text.contains(|it| it < '\t'))
@@ -106,106 +96,102 @@ fn read_lists(path: &Path) -> Result<Vec<List>, SetupError> {
         let cause = "it is neither whole PEM nor one list in DER".into();
         return Err(SetupError::Revocations { path: path.into(), cause });
     };
-    let mut lists = Vec::from_iter(lists.into_iter().map(List::new));
+    let lists: Result<Vec<_>, _> = lists.iter().map(List::new).collect();
+    let mut lists = lists
+        .map_err(|cause| SetupError::Revocations { path: path.into(), cause: cause.to_string() })?;
     lists.sort_by(|left, right| right.end.cmp(&left.end));
-    Ok(lists)
-}
-
-impl Authorities {
-    fn edition(&self) -> Option<Edition> {
-        let file = std::fs::metadata(self.lists.as_ref()?).ok()?;
-        let changed_at = (file.ctime(), file.ctime_nsec());
-        Some(Edition { inode: file.ino(), bytes: file.len(), changed_at })
-    }
-
-    fn going_by<'a>(&self, lists: impl IntoIterator<Item = &'a List>) -> ClientCertVerifierBuilder {
-        WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
-            .with_crls(lists.into_iter().map(|it| it.encoded.clone()))
-    }
-
-    fn read(&self) -> Result<Arc<Lists>, SetupError> {
-        let all = self.lists.as_deref().map(read_lists).transpose()?.unwrap_or_default();
-        match (self.going_by(&all).enforce_revocation_expiration().build(), &self.lists) {
-            (Err(VerifierBuilderError::InvalidCrl(cause)), Some(path)) => {
-                Err(SetupError::Revocations { path: path.clone(), cause: format!("{cause:?}") })
-            }
-            (verifier, _) => Ok(Arc::new(Lists { all, verifier: verifier? })),
-        }
-    }
-
-    fn verify(
-        &self,
-        lists: &Lists,
-        leaf: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        now: UnixTime,
-    ) -> Result<ClientCertVerified, Error> {
-        let ask = |builder: ClientCertVerifierBuilder| {
-            builder.build().expect("it has taken these lists before").verify_client_cert(
-                leaf,
-                intermediates,
-                now,
-            )
-        };
-        let verified = match lists.verifier.verify_client_cert(leaf, intermediates, now) {
-            // An authority with a new key keeps its name, so the first list may be the other key's.
-            Err(
-                error @ (Error::InvalidCertRevocationList(_)
-                | Error::InvalidCertificate(CertificateError::BadSignature)),
-            ) => {
-                // A stranger must not cost that much.
-                ask(self.going_by([]))?;
-                let led_by = |first| self.going_by(std::iter::once(first).chain(&lists.all));
-                let mut verdicts =
-                    lists.all.iter().map(|it| ask(led_by(it).enforce_revocation_expiration()));
-                verdicts
-                    .find(|it| it.as_ref().err().is_none_or(|it| *it == REVOKED))
-                    .unwrap_or(Err(error))?
-            }
-            verdict => verdict?,
-        };
-        let revokes = |list: &List| {
-            intermediates.iter().chain([leaf]).any(|it| list.may_name(it))
-                && ask(self.going_by([list]).allow_unknown_revocation_status()).err()
-                    == Some(REVOKED)
-        };
-        if lists.all.iter().any(revokes) { Err(REVOKED) } else { Ok(verified) }
-    }
+    Ok(lists.into())
 }
 
 impl ClientVerifier {
-    pub fn new(authorities: Authorities) -> Result<ClientVerifier, SetupError> {
-        let current = Mutex::new((authorities.edition(), authorities.read()?));
-        Ok(ClientVerifier { subjects: authorities.roots.subjects(), authorities, current })
-    }
-
-    fn last(&self) -> Arc<Lists> {
-        self.current.lock().1.clone()
+    pub fn new(
+        authorities: Authorities,
+        file_of_lists: Option<PathBuf>,
+    ) -> Result<ClientVerifier, SetupError> {
+        let current = match &file_of_lists {
+            Some(path) => (Edition::of(path), read_lists(path)?),
+            None => Default::default(),
+        };
+        let subjects = authorities.subjects();
+        Ok(ClientVerifier { authorities, subjects, file_of_lists, current: current.into() })
     }
 
     /// When the first authority is left without a valid list.
     pub fn first_expiry_of_lists(&self) -> Option<Duration> {
-        self.refresh();
-        let lists = self.last();
-        let latest_last = lists.all.iter().rev();
+        let lists = self.lists();
         let by_issuer: HashMap<_, _> =
-            latest_last.map(|it| (signed_fields(&it.encoded).nth(2), &it.end)).collect();
+            lists.iter().rev().map(|it| (it.entries.issuer(), &it.end)).collect();
         let end = AnyRef::new(Tag::GeneralizedTime, by_issuer.values().min()?).ok()?;
         Some(end.decode_as::<GeneralizedTime>().ok()?.to_unix_duration())
     }
 
     /// A file that can't be used, as when it is half written, leaves the earlier lists in force until they expire.
-    fn refresh(&self) {
-        let (edition, current) = (self.authorities.edition(), &mut *self.current.lock());
+    fn lists(&self) -> Arc<[List]> {
+        let Some(path) = &self.file_of_lists else { return Arc::default() };
+        let (edition, current) = (Edition::of(path), &mut *self.current.lock());
         if edition != current.0 {
             current.0 = edition;
-            match self.authorities.read() {
+            match read_lists(path) {
                 Ok(lists) => {
                     current.1 = lists;
                     tracing::info!("read the lists of revoked certificates again");
                 }
                 Err(error) => tracing::error!(%error, "kept the earlier revoked certificates"),
             }
+        }
+        current.1.clone()
+    }
+
+    fn verify(
+        &self,
+        leaf: &CertificateDer<'_>,
+        shown: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), webpki::Error> {
+        use webpki::Error::{CertRevoked, InvalidCrlSignatureForPublicKey};
+        let lists = self.lists();
+        // webpki consults only the first list that has the name of a certificate's authority.
+        let ask = |order: &[&CertRevocationList<'_>], unknown, expiration| {
+            let options = RevocationOptionsBuilder::new(order).ok();
+            let options =
+                options.map(|it| it.with_status_policy(unknown).with_expiration_policy(expiration));
+            self.authorities.verify(Peer::Client, leaf, shown, now, options.map(|it| it.build()))
+        };
+        let led_by = |first: Option<&List>| {
+            let order = Vec::from_iter(first.into_iter().chain(&*lists).map(|it| &it.entries));
+            ask(&order, UnknownStatusPolicy::Deny, ExpirationPolicy::Enforce)
+        };
+        let only = |lists: &[&CertRevocationList<'_>]| {
+            ask(lists, UnknownStatusPolicy::Allow, ExpirationPolicy::Ignore)
+        };
+        let root = match led_by(None) {
+            // An authority with a new key keeps its name, so the first list may be the other key's.
+            Err(
+                error @ (InvalidCrlSignatureForPublicKey
+                | webpki::Error::InvalidSignatureForPublicKey),
+            ) => {
+                // A stranger must not cost that much.
+                only(&[])?;
+                let mut verdicts = lists.iter().map(|it| led_by(Some(it)));
+                verdicts.find(|it| matches!(it, Ok(_) | Err(CertRevoked))).unwrap_or(Err(error))?
+            }
+            verdict => verdict?,
+        };
+        // The key that signed a root may be missing from the file, so that list is taken at its word.
+        let signer = root.fields.issuer.to_der().map_err(|_| webpki::Error::BadDer)?;
+        let revokes_root = |list: &List| {
+            der_element(&signer).is_some_and(|it| it.0 == list.entries.issuer())
+                && list.has(root.fields.serial_number.as_bytes())
+        };
+        let intermediates = self.authorities.intermediates(shown);
+        let revokes = |list: &List| {
+            intermediates.iter().chain([leaf]).any(|it| list.may_name(it))
+                && matches!(only(&[&list.entries]), Err(CertRevoked))
+        };
+        if lists.iter().any(|it| revokes_root(it) || revokes(it)) {
+            Err(CertRevoked)
+        } else {
+            Ok(())
         }
     }
 }
@@ -226,8 +212,8 @@ impl ClientCertVerifier for ClientVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.refresh();
-        self.authorities.verify(&self.last(), leaf, intermediates, now)
+        self.verify(leaf, intermediates, now).map_err(certificate_error)?;
+        Ok(ClientCertVerified::assertion())
     }
 
     fn verify_tls12_signature(
@@ -236,7 +222,7 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.last().verifier.verify_tls12_signature(message, leaf, signature)
+        self.authorities.verify_tls12_signature(message, leaf, signature)
     }
 
     fn verify_tls13_signature(
@@ -245,10 +231,10 @@ impl ClientCertVerifier for ClientVerifier {
         leaf: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.last().verifier.verify_tls13_signature(message, leaf, signature)
+        self.authorities.verify_tls13_signature(message, leaf, signature)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.last().verifier.supported_verify_schemes()
+        self.authorities.supported_verify_schemes()
     }
 }

@@ -142,8 +142,6 @@ pub enum SetupError {
     Unreadable { path: PathBuf, cause: String },
     #[error("the TLS certificate and key cannot be used: {0}")]
     Unusable(#[from] rustls::Error),
-    #[error("the authorities for clients' certificates cannot be used: {0}")]
-    Authorities(#[from] rustls::server::VerifierBuilderError),
     #[error("{} has a list of revoked certificates that is damaged, or not of version 2 (OpenSSL needs `crlnumber` for that): {cause}", path.display())]
     Revocations { path: PathBuf, cause: String },
     #[error(transparent)]

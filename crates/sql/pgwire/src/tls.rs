@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use ring::digest;
+use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::danger::ClientCertVerifier;
@@ -13,12 +14,12 @@ use rustls::server::{
     ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
 };
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{CertificateError, RootCertStore, ServerConfig};
+use tidepool_net::authorities::{Authorities, Trusted};
 use x509_cert::Certificate;
 use x509_cert::der::{Decode, Encode};
 use x509_cert::time::Validity;
 
-use crate::revocations::{Authorities, ClientVerifier};
+use crate::revocations::ClientVerifier;
 use crate::{ClientOptions, SetupError, pem};
 
 #[derive(Debug)]
@@ -85,7 +86,7 @@ impl Tls {
         let verifier = offer.verifier.as_ref();
         [
             ("node", first_expiry(&offer.own.cert)),
-            ("authority", verifier.and_then(|it| it.authorities.first_expiry)),
+            ("authority", verifier.and_then(|it| it.authorities.first_expiry())),
             ("revocation_list", verifier.and_then(|it| it.first_expiry_of_lists())),
         ]
     }
@@ -166,21 +167,15 @@ fn read_own(options: &ClientOptions) -> Result<Option<Arc<CertifiedKey>>, SetupE
 
 fn read_verifier(options: &ClientOptions) -> Result<Option<Arc<ClientVerifier>>, SetupError> {
     let Some(path) = &options.tls_client_ca else { return Ok(None) };
-    let (roots, first_expiry) = read_authorities(path)?;
-    let lists = options.tls_client_crl.clone();
-    let authorities =
-        Authorities { roots: roots.into(), first_expiry, lists, provider: provider() };
-    Ok(Some(Arc::new(ClientVerifier::new(authorities)?)))
+    let verifier = ClientVerifier::new(read_authorities(path)?, options.tls_client_crl.clone())?;
+    Ok(Some(verifier.into()))
 }
 
-/// With the time when the first of them expires.
-pub fn read_authorities(path: &Path) -> Result<(RootCertStore, Option<Duration>), SetupError> {
-    let (all, mut roots) = (pem::certificates(path)?, RootCertStore::empty());
-    let expiry = first_expiry(&all);
-    all.into_iter()
-        .try_for_each(|it| roots.add(it))
-        .map_err(|error| pem::unreadable(path, error))?;
-    Ok((roots, expiry))
+pub fn read_authorities(path: &Path) -> Result<Authorities, SetupError> {
+    let all: Result<Vec<_>, _> = pem::certificates(path)?.into_iter().map(Trusted::new).collect();
+    let damaged =
+        |error| pem::unreadable(path, format!("a certificate in it is malformed: {error}"));
+    Ok(Authorities::new(&all.map_err(damaged)?))
 }
 
 fn validity(certificate: &CertificateDer<'_>) -> Option<Validity> {
@@ -196,40 +191,6 @@ fn fault_of_dates(own: &CertifiedKey) -> Option<String> {
     let is_valid =
         (not_before.to_system_time()..=not_after.to_system_time()).contains(&SystemTime::now());
     (!is_valid).then(|| format!("it is valid only from {not_before} to {not_after}"))
-}
-
-/// Why the client's certificate was refused, if that is what ended its handshake.
-pub fn refusal_of_certificate(error: &std::io::Error) -> Option<String> {
-    use CertificateError::{ExpiredRevocationListContext, Other, Revoked, UnknownRevocationStatus};
-    let cause = match error.get_ref()?.downcast_ref()? {
-        rustls::Error::InvalidCertificate(Revoked) => "it is revoked".to_owned(),
-        rustls::Error::InvalidCertificate(ExpiredRevocationListContext { .. }) => {
-            "its authority's lists in --tls-client-crl have expired".to_owned()
-        }
-        rustls::Error::InvalidCertificate(UnknownRevocationStatus) => {
-            "--tls-client-crl lacks a list of one of its authorities".to_owned()
-        }
-        rustls::Error::InvalidCertificate(Other(it)) if it.to_string() == "UnsupportedCertVersion" => {
-            "it is not of X.509 version 3; sign it again with an extension, such as basicConstraints".to_owned()
-        }
-        rustls::Error::InvalidCertificate(Other(it)) if it.to_string() == "CaUsedAsEndEntity" => {
-            "it is marked as an authority's; sign it again with basicConstraints=CA:false".to_owned()
-        }
-        rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer) => {
-            "no authority in --tls-client-ca has signed it, or the client did not send the certificates between".to_owned()
-        }
-        rustls::Error::InvalidCertificate(
-            CertificateError::UnsupportedSignatureAlgorithmContext { .. }
-            | CertificateError::UnsupportedSignatureAlgorithmForPublicKeyContext { .. },
-        ) => "it is signed with SHA-1, or a key in its chain is not RSA, P-256, P-384 or Ed25519".to_owned(),
-        rustls::Error::InvalidCertificate(CertificateError::BadSignature) => {
-            "its signature is not that of the authority that it names, or an RSA key has under 2048 bits".to_owned()
-        }
-        rustls::Error::InvalidCertificate(other) => other.to_string(),
-        other @ rustls::Error::InvalidCertRevocationList(_) => other.to_string(),
-        _ => return None,
-    };
-    Some(format!("the client's certificate was refused: {cause}"))
 }
 
 /// For a process that has no clients, and so no certificate.

@@ -133,6 +133,30 @@ fn logs_of(cluster: &Cluster) -> String {
 }
 
 #[test]
+fn a_directory_is_trusted_by_its_own_certificate_and_not_by_an_expired_authority() {
+    let mut slapd = Slapd::start();
+    let cluster = slapd.cluster();
+    ask_for_staff(&cluster, &format!("{} {SIMPLE}", slapd.at_once()));
+    let trust = |text: &str| {
+        std::fs::write(slapd.files.path("trusted"), text).unwrap();
+        ["node0", "node1"]
+            .iter()
+            .for_each(|it| reload(&cluster, it, &["read the certificates again"]));
+    };
+    trust(&slapd.files.openssl("x509 -in ca.crt -signkey ca.key -days -1"));
+    expect(&cluster, ANN, UNAVAILABLE);
+    assert!(logs_of(&cluster).contains("it has expired, or one of its authorities has"));
+
+    slapd.files.openssl(
+        "req -x509 -nodes -newkey rsa:2048 -keyout localhost.key -out localhost.crt -subj /CN=directory -addext subjectAltName=DNS:localhost",
+    );
+    trust(&slapd.files.read("localhost.crt"));
+    slapd.server = None;
+    slapd.run();
+    expect(&cluster, ANN, "");
+}
+
+#[test]
 fn the_directory_alone_decides_and_names_stay_text() {
     let slapd = Slapd::start();
     let cluster = slapd.cluster();
@@ -215,8 +239,11 @@ fn only_a_trusted_server_is_asked_and_the_files_are_read_again() {
     reload_all("kept the earlier files for the directory");
     expect(&cluster, ANN, "");
     let logs = logs_of(&cluster);
-    for cause in ["not valid for name", "invalid peer certificate", "the bind as ldapbinddn failed"]
-    {
+    for cause in [
+        "subjectAltName lacks the name",
+        "its signature is not that of",
+        "the bind as ldapbinddn failed",
+    ] {
         assert!(logs.contains(cause), "{logs}");
     }
 }

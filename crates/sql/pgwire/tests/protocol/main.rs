@@ -1,6 +1,7 @@
 //! The protocol and sessions, over the engine in memory.
 
 mod after_commits;
+mod authorities;
 mod beside_ddl;
 mod certificates;
 mod chains;
