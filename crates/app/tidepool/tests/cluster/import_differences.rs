@@ -211,6 +211,28 @@ fn a_role_that_the_source_keeps_out_gets_no_password() {
 }
 
 #[test]
+fn a_password_is_carried_only_if_a_rule_that_is_reached_takes_it() {
+    let roles = ["ann", "root", "payments"];
+    let setup = "CREATE ROLE staff; CREATE ROLE tellers IN ROLE staff; CREATE USER ann PASSWORD 'secret' IN ROLE tellers;
+        CREATE USER root SUPERUSER PASSWORD 'secret'; CREATE ROLE services; CREATE USER payments PASSWORD 'secret' IN ROLE services";
+    const LDAP: &str = "ldap ldapserver=127.0.0.1 ldapprefix=uid=";
+    for (rules, expected) in [
+        (format!("host all all 127.0.0.1/32 trust\nhost all +staff all {LDAP}\nhost all all all md5"), [false, true, true]),
+        ("local all all trust\nhost all payments 10.0.0.0/8 md5\nhost postgres all 0.0.0.0/0 reject\nhost all all all md5".into(), [false, false, true]),
+        ("host all +services all md5".into(), [false, false, true]),
+        (format!("host all all 127.0.0.1/32 md5\nhost all +services all md5\nhost all all all {LDAP}"), [false, false, true]),
+        ("host all all 127.0.0.1/32 ident\nhostnossl all all all reject\nhost all all all md5".into(), [true, true, true]),
+        ("host all all all md5\nhost all all all no_such_method".into(), [false, false, false]),
+    ] {
+        let it = Move::new(setup);
+        std::fs::write(&it.source("SHOW hba_file")[0], &rules).unwrap();
+        let said = it.warnings(CUT_OVER);
+        assert_eq!(roles.map(|role| it.target_as(role).is_some()), expected, "{rules}");
+        assert_eq!(roles.map(|role| !said.contains(&format!("admit {role} on"))), expected, "{said}");
+    }
+}
+
+#[test]
 fn no_role_gets_into_the_target_before_the_cutover() {
     let it = Move::new("CREATE USER bank PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO bank");
     drop(it.follow());

@@ -100,6 +100,20 @@ fn the_manuals_schema_changes_work_between_payments() {
 }
 
 #[test]
+fn urls_that_ask_for_read_write_lock_no_command_out() {
+    let it = Move::new(PAYMENTS);
+    let writable =
+        |url: String| url.replace('@', "@127.0.0.1:1,") + "?target_session_attrs=read-write";
+    let (old, new) = (writable(it.postgres.url("postgres")), writable(url_of(&it.cluster)));
+    succeed(it.cluster.tidepool(&["import", &old, "--to", &new, "--way-back"]).args(CUT_OVER));
+    it.assert_only_tidepool_is_open();
+    it.target(PAY);
+    let said = succeed(&mut it.cluster.tidepool(&["go-back", &old, "--from", &new]));
+    assert_names(&said, &["1 row"]);
+    assert!(it.source_as("app").is_some());
+}
+
+#[test]
 fn a_large_table_that_differs_stops_the_return_until_it_is_copied_again() {
     let setup = format!(
         "CREATE USER app PASSWORD 'secret'; CREATE TABLE payments (id serial PRIMARY KEY, amount int DEFAULT 25, {SPARSE});

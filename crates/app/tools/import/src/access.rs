@@ -10,6 +10,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use crate::Error;
 use crate::address::Address;
 use crate::differences::Differences;
+use crate::hba::{Hba, warning_of_limits};
 use crate::inventory::objects;
 
 /// From PostgreSQL 16 on, each grant says whether it is inherited and can be SET. Before, and here, it
@@ -20,33 +21,6 @@ pub(crate) const MEMBERSHIPS: &str = "
            bool_or(coalesce((options->>'set_option')::bool, true))
     FROM pg_auth_members m JOIN pg_roles r ON r.oid = member, to_jsonb(m) options
     WHERE rolname !~ '^pg_' OR pg_get_userbyid(roleid) !~ '^pg_' GROUP BY 1, 2, 4 ORDER BY 1, 2";
-
-/// The roles that `pg_hba.conf` does not let into this database on a password alone: no rule does, or
-/// one that names the role refuses it first.
-const BARRED: &str = "
-    SELECT rolname::text FROM pg_roles r WHERE NOT coalesce((
-        SELECT auth_method <> 'reject' FROM pg_hba_file_rules WHERE error IS NULL
-        AND EXISTS (SELECT FROM unnest(database) it WHERE CASE
-            WHEN it = 'sameuser' THEN rolname = current_database()
-            WHEN it ~ '^/' THEN current_database() ~ substr(it, 2)
-            WHEN it IN ('samerole', 'samegroup')
-                THEN pg_has_role(r.oid, to_regrole(quote_ident(current_database())), 'MEMBER')
-            ELSE it IN ('all', current_database()) END)
-        AND EXISTS (SELECT FROM unnest(user_name) it WHERE CASE
-            WHEN it = 'all' THEN auth_method <> 'reject'
-            WHEN it ~ '^/' THEN rolname ~ substr(it, 2)
-            WHEN it ~ '^[+]' THEN pg_has_role(r.oid, to_regrole(quote_ident(substr(it, 2))), 'MEMBER')
-            ELSE it = rolname END)
-        AND auth_method IN ('reject', 'trust', 'password', 'md5', 'scram-sha-256')
-        AND coalesce(options::text, '') !~ 'clientcert' LIMIT 1), false)";
-
-/// One warning about the rules that go by a client's address or its encryption.
-const LIMITING_RULES: &str = "
-    SELECT 'the source''s pg_hba.conf limits where or how clients connect, which is not carried; see to that before they come: '
-           || string_agg(format('line %s (%s)', line_number, concat_ws(' ', type, address, netmask, auth_method)), ', ')
-    FROM pg_hba_file_rules WHERE error IS NULL AND database <> '{replication}' AND type <> 'local'
-      AND (type <> 'host' OR address <> 'all' AND coalesce(netmask, '') NOT IN ('0.0.0.0', '::'))
-    HAVING count(*) > 0";
 
 /// What the source has taken from PUBLIC of the system's and its extensions' objects. A dump has that
 /// only with the privileges.
@@ -221,14 +195,14 @@ impl Access {
              FROM {} WHERE rolname !~ '^pg_' AND rolname <> ALL ($1::text[]) ORDER BY 1",
             catalog_of_roles(source)?
         );
-        let barred = barred_roles(source)?;
-        self.differences.warnings.extend(ask_rules(source, LIMITING_RULES)?);
+        let hba = Hba::read(source)?;
+        self.differences.warnings.extend(warning_of_limits(source)?);
         for row in source.query(&sql, &[&self.own_roles])? {
             match strangers.iter().position(|name| *name == row.get::<_, &str>(0)) {
                 Some(position) => drop(strangers.remove(position)),
                 None => self.step(format!("CREATE ROLE {}", escape_identifier(row.get(0))), None),
             }
-            self.attributes(&row, barred.contains(&row.get(0)));
+            self.attributes(&row, !hba.admits_password_of(row.get(0)));
         }
         // No role is dropped, since the target may have its own.
         strangers.retain(|name| !name.starts_with("pg_") && !self.is_own(name));
@@ -263,8 +237,8 @@ impl Access {
             undo += " VALID UNTIL 'infinity'";
         }
         match role.get::<_, Option<&str>>(3) {
-            Some(_) if is_barred && role.get("rolcanlogin") => self.warn(format!(
-                "the source's pg_hba.conf does not admit {name} on its password, so that is not carried; \
+            Some(verifier) if verifier.starts_with("SCRAM-") && is_barred => self.warn(format!(
+                "the source's pg_hba.conf does not plainly admit {name} on its password, so that is not carried; \
                 set one with ALTER ROLE if it is to log in"
             )),
             Some(verifier) if verifier.starts_with("SCRAM-") => {
@@ -446,15 +420,6 @@ impl Access {
         }
         Ok(())
     }
-}
-
-pub(crate) fn barred_roles(source: &mut Client) -> Result<Vec<String>, Error> {
-    ask_rules(source, BARRED)
-}
-
-fn ask_rules(source: &mut Client, question: &str) -> Result<Vec<String>, Error> {
-    let may_read = "SELECT has_table_privilege('pg_hba_file_rules', 'SELECT')";
-    if source.query_one(may_read, &[])?.get(0) { objects(source, question) } else { Ok(Vec::new()) }
 }
 
 /// Only a superuser can read `pg_authid`, and `pg_roles` has stars for passwords.

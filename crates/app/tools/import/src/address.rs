@@ -1,12 +1,15 @@
 //! A database's URL, for our own connections and for `pg_dump`'s.
 
 use std::process::Command;
+use std::sync::Arc;
 
-use postgres::config::{Host, SslMode};
+use postgres::config::{Host, SslMode, TargetSessionAttrs};
 use postgres::{Client, Config};
+use rustls::ClientConfig;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use tidepool_net::authorities::{Authorities, Trusted};
 use tidepool_pgclient::tls_config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -36,7 +39,10 @@ const CHECKS_ARE_NOT_PLANNED: &str = "SET constraint_exclusion = off";
 pub(crate) struct Address {
     side: &'static str,
     own_settings: &'static str,
+    /// With the hosts to use.
     pub config: Config,
+    /// With all the hosts of the URL.
+    pub listed: Config,
     pub tls: ClientConfig,
     pub ssl_mode: String,
     pub root_certificate: Option<String>,
@@ -86,18 +92,47 @@ impl Address {
         };
         config.ssl_mode(mode);
         let roots = verify.then(|| trusted_roots(root_certificate.as_deref())).transpose();
-        // A peer that has vanished must not hold the import up for hours.
-        config.connect_timeout(SILENCE).keepalives_idle(SILENCE).tcp_user_timeout(3 * SILENCE);
-        config.application_name(APPLICATION);
+        set_up(&mut config);
         let tls = tls_config(roots.map_err(wrong)?);
-        Ok(Address {
+        let address = Address {
             side,
             own_settings: "",
+            listed: config.clone(),
             config,
             tls,
             ssl_mode: ssl_mode.into(),
             root_certificate,
-        })
+        };
+        match address.config.get_target_session_attrs() {
+            TargetSessionAttrs::ReadWrite => address.without_standbys(),
+            _ => Ok(address),
+        }
+    }
+
+    /// The driver's own test would also pass over a database that a cutover has made read-only, and so lock that cutover out.
+    /// `pg_dump` and the stream of changes must get the same server too.
+    fn without_standbys(self) -> Result<Address, Error> {
+        let only = |positions: &[usize]| Address {
+            config: with_hosts(&self.listed, positions),
+            ..self.clone()
+        };
+        let is_standby = |position| -> Result<bool, Error> {
+            let mut client = only(&[position]).connect_as_it_is()?;
+            Ok(client.query_one("SELECT pg_catalog.pg_is_in_recovery()", &[])?.get(0))
+        };
+        let (mut primaries, mut failure) = (Vec::new(), None);
+        for position in 0..self.listed.get_hosts().len().max(self.listed.get_hostaddrs().len()) {
+            match is_standby(position) {
+                Ok(false) => primaries.push(position),
+                Ok(true) => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        if primaries.is_empty() {
+            let problem = "it asks for read-write, and all its hosts are standbys".into();
+            return Err(failure.unwrap_or(Error::Url { side: self.side, problem }));
+        }
+        Ok(only(&primaries))
     }
 
     pub fn connect(&self) -> Result<Client, Error> {
@@ -145,14 +180,42 @@ pub(crate) fn limit_lock_waits(client: &mut Client) -> Result<(), Error> {
     Ok(client.batch_execute("SET lock_timeout = '1min'")?)
 }
 
-fn trusted_roots(file: Option<&str>) -> Result<RootCertStore, String> {
+fn trusted_roots(file: Option<&str>) -> Result<Arc<dyn ServerCertVerifier>, String> {
     let certificates = match file {
         None | Some("system") => rustls_native_certs::load_native_certs().certs,
         Some(path) => CertificateDer::pem_file_iter(path)
             .and_then(Iterator::collect)
             .map_err(|error| format!("cannot read {path}: {error}"))?,
     };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    Ok(roots)
+    let readable = Vec::from_iter(certificates.into_iter().flat_map(Trusted::new));
+    Ok(Arc::new(Authorities::new(&readable)))
+}
+
+/// The driver can add a host, but not take one away.
+fn with_hosts(config: &Config, positions: &[usize]) -> Config {
+    let mut narrow = Config::new();
+    for &position in positions {
+        match config.get_hosts().get(position) {
+            Some(Host::Tcp(name)) => _ = narrow.host(name),
+            Some(Host::Unix(path)) => _ = narrow.host_path(path),
+            None => {}
+        }
+        config.get_hostaddrs().get(position).map(|it| narrow.hostaddr(*it));
+        let ports = config.get_ports();
+        ports.get(position).or(ports.first()).map(|it| narrow.port(*it));
+    }
+    config.get_user().map(|it| narrow.user(it));
+    config.get_password().map(|it| narrow.password(it));
+    config.get_dbname().map(|it| narrow.dbname(it));
+    config.get_options().map(|it| narrow.options(it));
+    narrow.ssl_mode(config.get_ssl_mode()).ssl_negotiation(config.get_ssl_negotiation());
+    narrow.channel_binding(config.get_channel_binding());
+    set_up(&mut narrow);
+    narrow
+}
+
+fn set_up(config: &mut Config) {
+    // A peer that has vanished must not hold the import up for hours.
+    config.connect_timeout(SILENCE).keepalives_idle(SILENCE).tcp_user_timeout(3 * SILENCE);
+    config.application_name(APPLICATION);
 }

@@ -20,6 +20,7 @@ mod existing_roles;
 mod fence;
 mod fingerprint;
 mod follow;
+mod hba;
 mod interruption;
 mod inventory;
 mod locale;

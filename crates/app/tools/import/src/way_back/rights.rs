@@ -7,7 +7,8 @@ use postgres::types::FromSqlOwned;
 
 use super::{NAME, policies};
 use crate::Error;
-use crate::access::{FLAGS, MEMBERSHIPS, barred_roles, catalog_of_roles};
+use crate::access::{FLAGS, MEMBERSHIPS, catalog_of_roles};
+use crate::hba::Hba;
 use crate::inventory::objects;
 
 /// Each object, whether its owner's privileges count, that owner, and its privileges. A return restores those of a table's owner.
@@ -165,12 +166,12 @@ fn of_logins(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>,
         );
         Ok(client.query(&sql, &[])?.iter().map(|it| (it.get(0), (it.get(1), it.get(2)))).collect())
     };
-    let (ours, barred, mut old) = (logins(tidepool)?, barred_roles(postgres)?, Vec::new());
+    let (ours, hba, mut old) = (logins(tidepool)?, Hba::read(postgres)?, Vec::new());
     for (role, (password, expiry)) in logins(postgres)? {
         let (Some(password), Some((new_password, new_expiry))) = (password, ours.get(&role)) else {
             continue;
         };
-        let was_carried = password.starts_with("SCRAM-") && !barred.contains(&role);
+        let was_carried = password.starts_with("SCRAM-") && hba.admits_password_of(&role);
         if new_password.as_ref().map_or(was_carried, |it| *it != password) {
             old.push((role, "another password".to_owned()));
         } else if *new_expiry < expiry {

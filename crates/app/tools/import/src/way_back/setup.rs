@@ -173,13 +173,13 @@ fn admit(
          GRANT pg_read_all_data TO {role}; GRANT CONNECT ON DATABASE {database} TO {role}"
     ))?;
     let hosts = address
-        .config
+        .listed
         .get_hosts()
         .iter()
         .filter_map(|host| if let Host::Tcp(name) = host { Some(name.clone()) } else { None });
     let parts = [
         ("host", Vec::from_iter(hosts).join(",")),
-        ("port", Vec::from_iter(address.config.get_ports().iter().map(u16::to_string)).join(",")),
+        ("port", Vec::from_iter(address.listed.get_ports().iter().map(u16::to_string)).join(",")),
         ("dbname", objects(tidepool, "SELECT current_database()::text")?.concat()),
         ("sslmode", address.ssl_mode.clone()),
         ("sslrootcert", address.root_certificate.clone().unwrap_or_default()),
