@@ -6,6 +6,7 @@
 //! A process reads each file once, and again only in [`reload_secrets`]. So all its parts agree.
 
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ pub(crate) type Keyring = Arc<Mutex<Vec<Key>>>;
 static FILES: Mutex<Files> =
     Mutex::new(Files { secrets: Vec::new(), keys: Vec::new(), has_reload_failed: false });
 
+#[derive(Clone)]
 struct Files {
     secrets: Vec<(PathBuf, Keyring)>,
     /// Those that data is encrypted with.
@@ -26,20 +28,40 @@ struct Files {
     has_reload_failed: bool,
 }
 
+impl Files {
+    fn encrypts_data(&self, secret: &Path) -> bool {
+        let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
+        identity(secret).is_some_and(|it| self.keys.iter().any(|key| identity(key) == Some(it)))
+    }
+
+    /// A process that starts during a rotation refuses the new secret just as a reload would, but it still serves.
+    fn refuse_successors_of_keys(&mut self) {
+        for (path, keyring) in &self.secrets {
+            if self.encrypts_data(path) && keyring.lock().drain(1..).len() > 0 {
+                let error = SecretError::EncryptsData(path.display().to_string());
+                tracing::error!(%error, "refused the new secret");
+                self.has_reload_failed = true;
+            }
+        }
+    }
+}
+
 pub(crate) fn open(path: &Path) -> Result<Keyring, SecretError> {
-    let secrets = &mut FILES.lock().secrets;
-    if let Some((_, keyring)) = secrets.iter().find(|it| it.0 == path) {
+    let files = &mut *FILES.lock();
+    if let Some((_, keyring)) = files.secrets.iter().find(|it| it.0 == path) {
         return Ok(keyring.clone());
     }
     let keyring = Keyring::new(read(path)?.into());
-    secrets.push((path.into(), keyring.clone()));
+    files.secrets.push((path.into(), keyring.clone()));
+    files.refuse_successors_of_keys();
     Ok(keyring)
 }
 
 pub(crate) fn note_key_file(path: &Path) {
-    let keys = &mut FILES.lock().keys;
-    if !keys.iter().any(|it| it == path) {
-        keys.push(path.into());
+    let files = &mut *FILES.lock();
+    if !files.keys.iter().any(|it| it == path) {
+        files.keys.push(path.into());
+        files.refuse_successors_of_keys();
     }
 }
 
@@ -57,13 +79,10 @@ fn read(path: &Path) -> Result<Vec<Key>, SecretError> {
 
 /// Reads the process's secret files again. One that can't be used leaves the earlier secrets in force.
 pub fn reload_secrets() {
-    let (secrets, key_files) = {
-        let files = FILES.lock();
-        (files.secrets.clone(), files.keys.clone())
-    };
+    let files = FILES.lock().clone();
     let mut has_failed = false;
-    for (path, keyring) in secrets {
-        match reload(&path, &keyring, &key_files) {
+    for (path, keyring) in &files.secrets {
+        match reload(path, keyring, files.encrypts_data(path)) {
             Ok(valid) => tracing::info!(valid, "read the secret again"),
             Err(error) => {
                 has_failed = true;
@@ -74,9 +93,8 @@ pub fn reload_secrets() {
     FILES.lock().has_reload_failed = has_failed;
 }
 
-fn reload(path: &Path, keyring: &Keyring, key_files: &[PathBuf]) -> Result<usize, SecretError> {
-    let (read, place) = (read(path)?, path.canonicalize().ok());
-    let encrypts_data = key_files.iter().any(|it| it.canonicalize().ok() == place);
+fn reload(path: &Path, keyring: &Keyring, encrypts_data: bool) -> Result<usize, SecretError> {
+    let read = read(path)?;
     let keys = &mut *keyring.lock();
     if encrypts_data && read.iter().any(|it| !keys.contains(it)) {
         return Err(SecretError::EncryptsData(path.display().to_string()));
