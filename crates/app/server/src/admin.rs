@@ -56,7 +56,7 @@ pub(crate) enum ForStore {
     Fingerprint,
     /// `Option<Option<Version>>`: unless the store leads, `None`, and else the version of the map if no move is to come.
     SettledVersion,
-    /// `bool`: whether it has the program of that build.
+    /// [`crate::program::Readiness`] to run the program of that build.
     Expect(Build),
     /// The same, and then it runs that program.
     Become(Build),
@@ -99,7 +99,7 @@ pub(crate) enum ForNode {
     IsStaying,
     /// `Result<String, String>`: how its switches stand after these changes, or why it made none.
     TurnShortcuts(String),
-    /// `bool`: whether it has the program of that build.
+    /// [`crate::program::Readiness`] to run the program of that build.
     Expect(Build),
     /// `()`. It keeps its log short for a while.
     HurryCheckpoints,
@@ -136,9 +136,14 @@ async fn ask<Answer: DeserializeOwned>(
     secret: &Secret,
     question: Question,
 ) -> Result<Answer, ServerError> {
+    let patience = match question {
+        Question::Store(ForStore::Expect(_) | ForStore::Become(_))
+        | Question::Node(ForNode::Expect(_)) => 2 * PATIENCE + crate::program::REHEARSAL_PATIENCE,
+        _ => PATIENCE,
+    };
     let asking =
         async { send(address, Party::Anyone, secret, question).await?.receiver.message().await };
-    within(PATIENCE, address, asking).await
+    within(patience, address, asking).await
 }
 
 /// A member sends `None` now and then while a long task lasts, and `patience` is for its silence.

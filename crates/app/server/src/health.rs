@@ -13,8 +13,9 @@ use tidepool_store_client::StoreMap;
 use crate::admin::{ForNode, ask_nodes};
 use crate::margin::{Healing, Margin};
 use crate::status::{
-    ARCHIVE_GAPS, Milestone, NodeStatus, OLDEST_PREPARED, Reached, SITE_CLOSED, SPOOL_BYTES,
-    SPOOL_PERCENT, SPOOL_STANDSTILL, STOPPED_WAYS_BACK, StoreStatus, StoreStatuses, WAY_BACK_LAG,
+    ARCHIVE_GAPS, Milestone, NodeStatus, OLDEST_PREPARED, RELOAD_FAILED, Reached, SITE_CLOSED,
+    SPOOL_BYTES, SPOOL_PERCENT, SPOOL_STANDSTILL, STOPPED_WAYS_BACK, StoreStatus, StoreStatuses,
+    WAY_BACK_LAG,
 };
 use crate::{ClusterOptions, ServerError, advice};
 
@@ -197,6 +198,13 @@ fn about_ways_back(nodes: &[Reached<NodeStatus>]) -> Option<String> {
     Some(format!("a way back is {seconds} s behind; see pg_replication_slots"))
 }
 
+fn about_reloads(nodes: &[Reached<NodeStatus>]) -> impl Iterator<Item = String> {
+    let nodes = nodes.iter().flat_map(|it| &it.status);
+    nodes.filter(|it| it.metrics.get(RELOAD_FAILED) > Some(&0)).map(|NodeStatus { name, .. }| {
+        format!("{name} found a file unusable at its last reload, and may not start again; see its log")
+    })
+}
+
 fn highest(nodes: &[Reached<NodeStatus>], metric: &str) -> Option<u64> {
     nodes.iter().flat_map(|it| &it.status).filter_map(|it| it.metrics.get(metric)).max().copied()
 }
@@ -285,6 +293,7 @@ impl Health {
                 .chain(about_prepared_transactions(nodes))
                 .chain(about_archives(nodes))
                 .chain(about_ways_back(nodes))
+                .chain(about_reloads(nodes))
                 .chain(advice)
                 .collect(),
         }

@@ -48,9 +48,9 @@ pub(crate) trait Monitored: Send + Sync + 'static {
     fn is_winding_down(&self) -> bool {
         false
     }
-    /// Whether the last SIGHUP left it with earlier certificates.
-    fn has_reload_of_tls_failed(&self) -> bool {
-        false
+    /// Whether the last SIGHUP left it with an earlier secret or certificate.
+    fn has_reload_failed(&self) -> bool {
+        tidepool_net::has_reload_of_secrets_failed()
     }
     fn export(&self, metrics: &mut Exposition);
 }
@@ -145,9 +145,9 @@ async fn metrics(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse
     metrics.gauge("ready", "Whether /ready says so.", u8::from(process.obstacle().is_none()));
     let seconds = crate::process::processor_time();
     metrics.time_counter("processor_seconds_total", "CPU time of the whole process.", seconds);
-    let has_failed =
-        tidepool_net::has_reload_of_secrets_failed() || process.has_reload_of_tls_failed();
-    metrics.gauge("reload_failed", "Whether the last SIGHUP found a file unusable.", has_failed);
+    let (name, help) =
+        (crate::status::RELOAD_FAILED, "Whether the last SIGHUP found a file unusable.");
+    metrics.gauge(name, help, process.has_reload_failed());
     process.export(&mut metrics);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], metrics.into_text())
 }

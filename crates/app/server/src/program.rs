@@ -15,12 +15,16 @@ use std::time::Duration;
 use std::{env, io};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize};
 use tidepool_base::Build;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 const CLEARED_VARIABLE: &str = "TIDEPOOL_PREDECESSOR_WAS_CLEARED";
 const VERSION_PATIENCE: Duration = Duration::from_millis(1500);
+pub(crate) const REHEARSAL_PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const NO_PROGRAM: &str = "does not have its program";
+const CHECK_FILES: &str = "--check-files";
 
 /// The crate's build script works it out.
 pub fn this_build() -> Build {
@@ -49,6 +53,9 @@ pub struct Programs {
         default_value = "/usr/lib/tidepool"
     )]
     programs: PathBuf,
+    /// Only read the flags and the files that a start needs, and exit; a rollout does this first
+    #[arg(long, env = "TIDEPOOL_CHECK_FILES")]
+    pub(crate) check_files: bool,
     /// A rollout looks before it begins, and again while clients wait.
     #[arg(skip)]
     last_found: Arc<Mutex<Option<(Build, FileVersion)>>>,
@@ -72,6 +79,60 @@ impl Programs {
         }
         None
     }
+
+    /// The same, if it would start here now. Or else what to say after the process's name.
+    pub(crate) async fn find_and_rehearse(&self, build: Build) -> Result<Successor, String> {
+        let successor = self.find(build).await.ok_or(NO_PROGRAM)?;
+        let rehearsal = async {
+            // A release without that flag can still judge the others, and this program then looks at the files.
+            let can_check = run_with(&successor.program, "--help").await?.contains(CHECK_FILES);
+            let checker = if can_check { &successor } else { &Successor::this_program() };
+            run_with(&checker.program, CHECK_FILES).await
+        };
+        match timeout(REHEARSAL_PATIENCE, rehearsal).await.unwrap_or(Err("it hangs".into())) {
+            Ok(_) => Ok(successor),
+            Err(cause) => {
+                tracing::error!(%build, cause, "that build could not start here");
+                Err(format!("could not start again ({cause})"))
+            }
+        }
+    }
+}
+
+/// What a process answers when a rollout asks for a program.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Readiness {
+    is_ready: bool,
+    /// Release 0.6 ends its answer before this.
+    #[serde(deserialize_with = "if_present")]
+    obstacle: Option<String>,
+}
+
+fn if_present<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or_default())
+}
+
+impl Readiness {
+    pub fn of(found: &Result<Successor, String>) -> Readiness {
+        Readiness { is_ready: found.is_ok(), obstacle: found.as_ref().err().cloned() }
+    }
+
+    pub fn obstacle(self) -> Option<String> {
+        (!self.is_ready).then(|| self.obstacle.unwrap_or(NO_PROGRAM.into()))
+    }
+}
+
+/// With this process's command line and one more flag. Returns its output, or else its error.
+async fn run_with(program: &Path, flag: &str) -> Result<String, String> {
+    let mut command = Command::new(program);
+    command.args(env::args_os().skip(1)).arg(flag).stdin(Stdio::null()).kill_on_drop(true);
+    let output = command.output().await.map_err(|error| error.to_string())?;
+    if output.status.success() {
+        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+    }
+    let said = String::from_utf8_lossy(&output.stderr);
+    let error = said.lines().rev().find_map(|it| it.strip_prefix("error: "));
+    Err(error.map_or_else(|| output.status.to_string(), str::to_owned))
 }
 
 async fn is_of_build(program: &Path, build: Build) -> bool {

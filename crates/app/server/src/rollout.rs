@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin::{ForNode, ForStore, ask_nodes, ask_store};
 use crate::operate::{commit, obstacles};
+use crate::program::{NO_PROGRAM, Readiness};
 use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, this_build};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -55,7 +56,7 @@ pub async fn rollout(options: &ClusterOptions) -> Result<Rolled, ServerError> {
 }
 
 impl Rollout<'_> {
-    /// Nothing is touched unless every process has the program.
+    /// Nothing is touched unless every process has the program, and could start it.
     async fn expect_programs(&self, status: &ClusterStatus) -> Result<(), ServerError> {
         let build = this_build();
         let stores = status
@@ -70,21 +71,26 @@ impl Rollout<'_> {
         let nodes = ask_nodes(members, &self.secret, || ForNode::Expect(build)).await;
         let nodes =
             members.iter().zip(nodes).map(|(member, it)| (member.name.clone(), it.status.ok()));
-        let lack = |has_it: bool| (!has_it).then(|| "does not have its program".into());
-        match obstacles(stores.await.into_iter().chain(nodes), lack) {
-            None => Ok(()),
-            Some(all) => Err(ServerError::Refused(format!(
-                "cannot roll out build {build}: {all}. Install it on every machine, in place of the running one or as {build} in --programs"
-            ))),
+        let Some(all) = obstacles(stores.await.into_iter().chain(nodes), Readiness::obstacle)
+        else {
+            return Ok(());
+        };
+        let mut refusal = format!("cannot roll out build {build}: {all}");
+        if all.contains(NO_PROGRAM) {
+            refusal += &format!(
+                ". Install it on every machine, in place of the running one or as {build} in --programs"
+            );
         }
+        Err(ServerError::Refused(refusal))
     }
 
     async fn replace_store(&self, id: StoreId, address: &str) -> Result<(), ServerError> {
         let can_spare = |it: &ClusterStatus| it.health.spare_stores > 0 || it.stores.len() == 1;
         self.wait_for(&format!("the cluster to be able to spare store {id}"), can_spare).await?;
         tracing::info!("restarting store {id}");
-        if !ask_store(address, &self.secret, ForStore::Become(this_build())).await? {
-            return Err(ServerError::Refused(format!("store {id} no longer has the program")));
+        let answer = ask_store(address, &self.secret, ForStore::Become(this_build())).await?;
+        if let Some(obstacle) = Readiness::obstacle(answer) {
+            return Err(ServerError::Refused(format!("store {id} {obstacle}")));
         }
         let status_in = |it: &ClusterStatus| {
             let status = it.stores.get(&id)?.status.as_ref().ok();
@@ -108,6 +114,8 @@ impl Rollout<'_> {
             return Ok(0);
         }
         self.shorten_logs(&before).await?;
+        // The stores may have taken hours, in which files change and nodes join.
+        self.expect_programs(&cluster_status(self.options).await?).await?;
         tracing::info!("replacing all nodes");
         commit(self.options, Command::Rollout(this_build())).await?;
         let serves = |after: &ClusterStatus, name: &String| {

@@ -19,6 +19,7 @@ pub(crate) const SITE_CLOSED: &str = "site_closed";
 pub(crate) const SPOOL_BYTES: &str = "spool_bytes";
 pub(crate) const SPOOL_PERCENT: &str = "spool_budget_percent";
 pub(crate) const SPOOL_STANDSTILL: &str = "archive_standstill_seconds";
+pub(crate) const RELOAD_FAILED: &str = "reload_failed";
 pub(crate) const ARCHIVE_GAPS: &str = "archive_gaps";
 pub(crate) const STOPPED_WAYS_BACK: &str = "stopped_ways_back";
 pub(crate) const WAY_BACK_LAG: &str = "way_back_lag_seconds";

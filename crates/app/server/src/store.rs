@@ -25,6 +25,7 @@ use crate::admin::{self, ForStore, Question};
 use crate::http::{self, Monitored};
 use crate::metrics::Exposition;
 use crate::process::{self, StopSignals};
+use crate::program::Readiness;
 use crate::{Milestone, ServerError, StoreBook, StoreOptions, StoreStatus, Successor};
 
 struct Store {
@@ -60,9 +61,13 @@ pub fn run_store(
     crate::program::keep_name();
     process::run_with(steps::meter, async {
         let secret = options.cluster.admission()?;
+        let key = options.key_file.as_deref().map(Key::for_data).transpose()?;
+        if options.programs.check_files {
+            DataDirectory::check_key(&options.dir, key.as_ref())?;
+            return Ok(None);
+        }
         let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
         let http = process::listen(&options.http).await?;
-        let key = options.key_file.as_deref().map(Key::for_data).transpose()?;
         let directory = DataDirectory::open(&options.dir)?.with_key(key.as_ref())?;
         let (mut signals, monitored) = (StopSignals::catch()?, Arc::new(OnceLock::new()));
         http::start(http, monitored.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
@@ -272,9 +277,9 @@ impl Store {
                 admin::answer(link, &()).await;
             }
             ForStore::Expect(build) | ForStore::Become(build) => {
-                let found = self.arrival.options.programs.find(build).await;
-                admin::answer(link, &found.is_some()).await;
-                if let (ForStore::Become(_), Some(successor)) = (question, found) {
+                let found = self.arrival.options.programs.find_and_rehearse(build).await;
+                admin::answer(link, &Readiness::of(&found)).await;
+                if let (ForStore::Become(_), Ok(successor)) = (question, found) {
                     self.successors.try_send(successor).ok();
                 }
             }

@@ -96,6 +96,9 @@ pub fn run_node(
     process::run(async {
         let (report, reports) = mpsc::unbounded_channel();
         let node = Arc::new(Process::new(options, report)?);
+        if node.options.programs.check_files {
+            return memory::Guard::new(&node.options).map(|_| None).map_err(Into::into);
+        }
         let mut signals = StopSignals::catch()?;
         let clients = node.clients.clone();
         crate::hangups::on_hangup(move || clients.reload())?;

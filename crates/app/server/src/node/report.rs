@@ -17,6 +17,7 @@ use super::tally::{COUNTERS, Cause, GAUGES, Metric, Tally};
 use crate::admin::{self, ForNode, Question};
 use crate::http::Monitored;
 use crate::metrics::Exposition;
+use crate::program::Readiness;
 use crate::{NodeStatus, process};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -68,8 +69,8 @@ impl Process {
                 admin::answer(link, &turned.map_err(|error| error.to_string())).await;
             }
             ForNode::Expect(build) => {
-                let found = self.options.programs.find(build).await;
-                admin::answer(link, &found.is_some()).await;
+                let found = self.options.programs.find_and_rehearse(build).await;
+                admin::answer(link, &Readiness::of(&found)).await;
             }
             ForNode::HurryCheckpoints => admin::answer(link, &self.hurry_checkpoints()).await,
             ForNode::IsStaying => admin::answer(link, &self.is_staying()).await,
@@ -203,7 +204,8 @@ impl Process {
     }
 
     fn status(&self) -> NodeStatus {
-        let ((numbers, tally), view) = (self.numbers(), self.view());
+        let ((mut numbers, tally), view) = (self.numbers(), self.view());
+        numbers.push((crate::status::RELOAD_FAILED, "", self.has_reload_failed().into()));
         let mut sent_bytes = Vec::from_iter(self.shared.outbox.counters().sent_bytes);
         sent_bytes.sort_unstable();
         let statuses = self.ask_each(|node| node.status(now()));
@@ -249,8 +251,8 @@ impl Monitored for Process {
             && (self.is_draining.load(Ordering::Relaxed) || supervisor.demotion().is_some())
     }
 
-    fn has_reload_of_tls_failed(&self) -> bool {
-        self.clients.has_reload_failed()
+    fn has_reload_failed(&self) -> bool {
+        tidepool_net::has_reload_of_secrets_failed() || self.clients.has_reload_failed()
     }
 
     fn export(&self, metrics: &mut Exposition) {

@@ -10,8 +10,10 @@ use std::time::{Duration, SystemTime};
 
 use tidepool_testbed::{Authority, Background, Cluster, eventually, fail, rows, succeed};
 
+use crate::import_differences::assert_names;
 use crate::operating::status_of_get;
 use crate::standby::eventually_has;
+use crate::upgrades::{other_build, rollout_by};
 use crate::{TIDEPOOL, start};
 
 const PROCESSES: [&str; 6] = ["node0", "node1", "node2", "store0", "store1", "store2"];
@@ -305,6 +307,39 @@ fn a_secret_that_encrypts_data_is_not_rotated_away() {
     succeed(cluster.tidepool(&["up"]).env("TIDEPOOL_STORE_KEY_FILE", &secret));
     write_secret(&cluster.dir().join("secret.new"), "n");
     reload(&cluster, "store0", &["is also this process's --key-file"]);
+
+    cluster.kill("store0");
+    succeed(cluster.tidepool(&["up"]).env("TIDEPOOL_STORE_KEY_FILE", &secret));
+    let addresses = cluster.manifest().shape.store_addresses();
+    let first = addresses.split(',').next().unwrap();
+    ["store1", "store2"].iter().for_each(|it| reload(&cluster, it, &["read the secret again"]));
+    let said = status_with(&cluster, &cluster.dir().join("secret.new"));
+    let refuses = |line: &str| line.contains(first) && line.contains("different secret");
+    assert!(said.lines().any(refuses), "{said}");
+}
+
+#[test]
+fn a_rollout_touches_nothing_unless_every_process_could_start_again() {
+    let bank = authority(10);
+    let (cluster, files) = start_with_certificates(&bank, "2");
+    let other = other_build(cluster.scratch());
+    let refusal = || {
+        let refusal = fail(&mut rollout_by(&other, &cluster));
+        assert!(!log_of(&cluster, "store0").contains("going on as"), "{refusal}");
+        refusal
+    };
+    let status =
+        || String::from_utf8(cluster.tidepool(&["status"]).output().unwrap().stdout).unwrap();
+
+    fs::write(files.path("localhost.crt"), bank.read("tidepool.crt")).unwrap();
+    assert_names(&refusal(), &["node0 could not start again", "node1", "belongs to the key"]);
+    reload(&cluster, "node0", &["kept the earlier certificate"]);
+    eventually("the status says so", || status().contains("node0 found a file unusable"));
+    files.show(&bank);
+    fs::remove_file(files.path("lists")).unwrap();
+    assert_names(&refusal(), &["node1 could not start again", "lists"]);
+    files.trust(&[&bank]);
+    succeed(&mut rollout_by(&other, &cluster));
 }
 
 #[test]

@@ -115,28 +115,37 @@ impl DataDirectory {
     /// Refuses any other key than the one that the data was written with, which would look like damage.
     pub fn with_key(self, key: Option<&Key>) -> Result<DataDirectory, DirectoryError> {
         let failed = |source| DirectoryError::Io { path: self.path.clone(), source };
-        let refuse = |problem| Err(DirectoryError::Key { path: self.path.clone(), problem });
-        let names = entry_names(&self.path).map_err(failed)?;
+        if let Some(missing) = DataDirectory::check_key(&self.path, key)? {
+            for lane in Lane::ALL {
+                if !is_empty(&self.lane(lane)).map_err(failed)? {
+                    return Err(DirectoryError::Key {
+                        path: self.path,
+                        problem: "is not encrypted",
+                    });
+                }
+            }
+            File::create(self.path.join(missing)).map_err(failed)?;
+            sync_directory(&self.path).map_err(failed)?;
+        }
+        Ok(DataDirectory { key: key.map(|key| key.derive("store", &[])), ..self })
+    }
+
+    /// Only reads, so a store may be running there. Returns the name of the key's marker, if the directory has none yet.
+    pub fn check_key(path: &Path, key: Option<&Key>) -> Result<Option<String>, DirectoryError> {
+        let failed = |source| DirectoryError::Io { path: path.into(), source };
+        let refuse = |problem| Err(DirectoryError::Key { path: path.into(), problem });
+        let names = entry_names(path).map_err(failed)?;
         let found = names.into_iter().find(|name| name.starts_with(KEY_PREFIX));
         let wanted = key.map(|key| {
             let print = key.derive("store key's fingerprint", &[]);
             format!("{KEY_PREFIX}{:016x}", u64::from_le_bytes(print.as_chunks().0[0]))
         });
         match (found, wanted) {
-            (Some(_), None) => return refuse("is encrypted, and needs its --key-file"),
-            (Some(found), Some(wanted)) if found != wanted => return refuse("has another key"),
-            (None, Some(wanted)) => {
-                for lane in Lane::ALL {
-                    if !is_empty(&self.lane(lane)).map_err(failed)? {
-                        return refuse("is not encrypted");
-                    }
-                }
-                File::create(self.path.join(wanted)).map_err(failed)?;
-                sync_directory(&self.path).map_err(failed)?;
-            }
-            _ => {}
+            (Some(_), None) => refuse("is encrypted, and needs its --key-file"),
+            (Some(found), Some(wanted)) if found != wanted => refuse("has another key"),
+            (Some(_), Some(_)) => Ok(None),
+            (None, wanted) => Ok(wanted),
         }
-        Ok(DataDirectory { key: key.map(|key| key.derive("store", &[])), ..self })
     }
 
     /// `None` in a new directory, and in one of a release that went by the order of `--stores`.
