@@ -134,6 +134,88 @@ fn a_volume_that_is_unmounted_for_long_leaves_no_gap() {
     assert_eq!(rows(&mut restore(&archive, &["--at", &moment]).connect(0), COUNT), ["2"]);
 }
 
+/// Returns a time between two payments.
+fn pay_twice(cluster: &Cluster) -> String {
+    pay(cluster);
+    std::thread::sleep(Duration::from_secs(1));
+    let moment = now();
+    std::thread::sleep(Duration::from_secs(1));
+    pay(cluster);
+    moment
+}
+
+fn await_complaint(backup: &mut Background) {
+    let line = std::iter::repeat_with(|| backup.error_line()).find(|it| it.contains("ERROR"));
+    assert!(line.as_ref().unwrap().contains("is no longer mounted"), "{line:?}");
+}
+
+/// As a mount point is, on the same device.
+fn leave_bare(archive: &Path, away: &Path) {
+    fs::rename(archive, away).unwrap();
+    _ = fs::create_dir(archive);
+}
+
+#[test]
+fn a_bare_mount_point_is_not_taken_for_the_repository() {
+    side_by_side([false, true], |is_running| {
+        let cluster = bank();
+        let [archive, away, hidden] =
+            ["archive", "away", "hidden"].map(|name| cluster.scratch().join(name));
+        let mut backup = followed(&cluster, &archive);
+        backup.pause();
+        backup.wait_until_paused();
+        leave_bare(&archive, &away);
+        backup.resume();
+        if !is_running {
+            drop(backup);
+            let refusal = fail(cluster.tidepool(&["backup", "--to"]).arg(&archive));
+            assert!(refusal.contains("is no longer mounted"), "{refusal}");
+            let mut command = cluster.tidepool(&["backup", "--follow", "--to"]);
+            backup = Background::start(command.arg(&archive));
+        }
+        let moment = pay_twice(&cluster);
+        await_complaint(&mut backup);
+
+        backup.pause();
+        backup.wait_until_paused();
+        fs::rename(&archive, &hidden).unwrap();
+        fs::rename(&away, &archive).unwrap();
+        backup.resume();
+        wait_for_the_archive(&archive);
+        stop(backup);
+        assert_eq!(files(&archive).len(), 1);
+        assert_eq!(rows(&mut restore(&archive, &["--at", &moment]).connect(0), COUNT), ["2"]);
+    });
+}
+
+#[test]
+fn a_repository_that_is_gone_is_begun_anew_once_it_has_been_retired() {
+    let cluster = bank();
+    let archive = cluster.scratch().join("archive");
+    let mut backup = followed(&cluster, &archive);
+    leave_bare(&archive, &cluster.scratch().join("broken"));
+    await_complaint(&mut backup);
+    pay(&cluster);
+    succeed(cluster.tidepool(&["backup", "--retire", "--to"]).arg(&archive));
+    backup.output_line();
+    stop(backup);
+    assert_eq!(rows(&mut restore(&archive, &[]).connect(0), COUNT), ["2"]);
+}
+
+#[test]
+fn the_old_copy_of_a_moved_repository_has_no_say() {
+    let cluster = bank();
+    let [old, new] = ["old", "new"].map(|name| cluster.scratch().join(name));
+    stop(followed(&cluster, &old));
+    succeed(Command::new("cp").arg("-a").arg(&old).arg(&new));
+    stop(followed(&cluster, &new));
+    let moment = pay_twice(&cluster);
+    let answer = succeed(cluster.tidepool(&["backup", "--retire", "--to"]).arg(&old));
+    assert!(answer.contains("was keeping nothing"), "{answer}");
+    stop(followed(&cluster, &new));
+    assert_eq!(rows(&mut restore(&new, &["--at", &moment]).connect(0), COUNT), ["2"]);
+}
+
 #[test]
 fn a_hole_that_came_while_the_backup_was_stopped_is_found_before_it_says_complete() {
     let (cluster, archive) = (bank(), tempfile::tempdir().unwrap());

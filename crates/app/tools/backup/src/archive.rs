@@ -22,7 +22,7 @@ use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::Note;
 use crate::moments::Clock;
 use crate::pairing::Reign;
-use crate::volume::{Presence, Volume};
+use crate::volume::Volume;
 use crate::{Error, envelope};
 
 /// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
@@ -31,8 +31,6 @@ const SLOWEST_BYTES_PER_SECOND: usize = 64 << 10;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a single backup bears with a place that has taken a file. Giving up may waste hours.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(15 * 60);
-const MOUNT_PATIENCE: Duration = Duration::from_secs(10);
-const MOUNT_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default, clap::Args)]
 pub struct KeyOptions {
@@ -253,11 +251,48 @@ impl Archive {
             {
                 Err(Error::Unmounted(self.place.to_string()))
             }
-            _ => Ok(()),
+            _ => self.expect_volume().await,
         };
         check().await?;
         let outcome = writing.await?;
         check().await.map(|()| outcome)
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.volume.is_some()
+    }
+
+    /// `None` for a bucket.
+    async fn ask_volume<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Volume) -> T + Send + 'static,
+    ) -> Option<T> {
+        let volume = self.volume.clone()?;
+        Some(aside(move || question(&volume)).await)
+    }
+
+    /// Fails while the directory lacks the series that has [settled](Series::settle) there.
+    pub async fn expect_volume(&self) -> Result<(), Error> {
+        match self.ask_volume(Volume::is_away).await {
+            Some(true) => Err(Error::VolumeAway(self.place.to_string())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn unsettle(&self) {
+        self.volume.iter().for_each(|it| it.unsettle());
+    }
+
+    /// Those that are [at home](Series::is_at_home) here, even if they have lost all their files.
+    pub async fn homed_series(&self) -> Result<Vec<Series>, Error> {
+        let labelled = self.ask_volume(Volume::labelled_series).await.flatten();
+        let mut homed = Vec::from_iter(labelled.map(|name| self.series(name)));
+        for series in self.all_series().await? {
+            if series.origin().is_some() && series.is_at_home().await {
+                homed.push(series);
+            }
+        }
+        Ok(homed)
     }
 
     pub async fn notice_names(&self, prefix: &str) -> Result<Vec<String>, Error> {
@@ -373,6 +408,27 @@ impl Series {
         Origin::of(&self.name)
     }
 
+    /// Of its cursor.
+    pub fn tag(&self) -> Option<u32> {
+        Some(self.origin()?.tag?.0)
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Not if the folder has only what was written beneath a mount point, just as the volume went.
+    pub async fn is_at_home(&self) -> bool {
+        let name = self.name.clone();
+        self.archive.ask_volume(move |it| it.has(&name)).await.unwrap_or(true)
+    }
+
+    /// For a series that has a segment. Writes then wait while the directory is only a mount point.
+    pub async fn settle(&self, is_followed: bool) {
+        let name = self.name.clone();
+        self.archive.ask_volume(move |it| it.settle(&name, is_followed)).await;
+    }
+
     /// Whether a failure of the place is still to be waited out.
     pub fn outlasts_outages(&self) -> bool {
         self.archive.outlasts_outages
@@ -443,6 +499,7 @@ impl Series {
             let may_pass = match error {
                 Error::Silent(_)
                 | Error::Unmounted(_)
+                | Error::VolumeAway(_)
                 | Error::Storage(object_store::Error::Generic { .. }) => true,
                 // At the start, a refusal is more likely of a wrong bucket or credential.
                 Error::Storage(_) => self.took_a_file().is_some(),
@@ -505,35 +562,6 @@ impl Series {
         let name = self.path(file);
         let bytes = self.archive.get(&name).await?;
         aside(move || envelope::verify(&name, &bytes).map(|_| bytes.len())).await
-    }
-
-    /// Of a file that was stored. In a bucket it is not looked for.
-    pub async fn presence_of(&self, file: File) -> Presence {
-        match &self.archive.volume {
-            Some(volume) => volume.look_for(&self.path(file)).await,
-            None => Presence::Present,
-        }
-    }
-
-    /// If the place is a directory that lacks this file, gives its volume some time to come back.
-    /// One that is seen to be unmounted is an outage like any other.
-    pub async fn await_directory(&self, file: File) -> Result<(), Error> {
-        let mut deadline = Instant::now() + MOUNT_PATIENCE;
-        loop {
-            match self.presence_of(file).await {
-                Presence::Present => return Ok(()),
-                _ if Instant::now() < deadline => tokio::time::sleep(MOUNT_POLL).await,
-                Presence::Missing => return Ok(()),
-                Presence::Unmounted => {
-                    let error = Error::VolumeAway(self.archive.place.to_string());
-                    if !self.outlasts_outages() {
-                        return Err(error);
-                    }
-                    tracing::error!(%error, "waiting for it");
-                    deadline = Instant::now() + MOUNT_PATIENCE;
-                }
-            }
-        }
     }
 
     /// Those of a base's rows, and of its segments up to `last`, that the folders don't list.

@@ -54,15 +54,19 @@ impl<'a> Audit<'a> {
     ) -> Result<T, Error> {
         let mut is_repeat = false;
         loop {
-            match check().await {
-                Err(error) if !self.series.outlasts_outages() => return Err(error),
-                // A volume that is away for a moment has lost nothing.
-                Err(error) if error.is_loss() && is_repeat => return Err(error),
-                Err(error) if error.is_loss() => {
-                    is_repeat = true;
-                    self.series.await_directory(File::Log(self.manifest.base)).await?;
+            let outcome = match check().await {
+                Err(loss) if loss.is_loss() => {
+                    self.series.archive().expect_volume().await.and(Err(loss))
                 }
+                outcome => outcome,
+            };
+            match outcome {
+                Err(error) if !self.series.outlasts_outages() => return Err(error),
+                // The volume may have come back just after the check.
+                Err(error) if error.is_loss() && is_repeat => return Err(error),
+                Err(error) if error.is_loss() => is_repeat = true,
                 Err(error) => {
+                    is_repeat = false;
                     tracing::warn!(%error, "cannot check the archive; trying again");
                     sleep(RETRY_PAUSE).await;
                 }

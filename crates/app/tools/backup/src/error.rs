@@ -190,7 +190,7 @@ pub enum Error {
     #[error("{0} lacks this site's file. Is it mounted?")]
     Unmounted(String),
     #[error(
-        "the volume of {0} is no longer mounted. Mount it, or restart the backup to begin anew on what is there"
+        "the volume of {0} is no longer mounted, or the repository there is gone. Mount it, or else give up its commits with `tidepool backup --to {0} --retire`"
     )]
     VolumeAway(String),
     #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]
@@ -272,9 +272,11 @@ impl Error {
     pub(crate) fn may_pass(&self) -> bool {
         match self {
             Error::Cluster(cause) => !cause.is_final(),
-            Error::Storage(_) | Error::Unreadable { .. } | Error::Outrun | Error::Unmounted(_) => {
-                true
-            }
+            Error::Storage(_)
+            | Error::Unreadable { .. }
+            | Error::Outrun
+            | Error::Unmounted(_)
+            | Error::VolumeAway(_) => true,
             Error::Interrupted(cause) => cause.may_pass(),
             _ => false,
         }

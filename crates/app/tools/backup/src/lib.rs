@@ -3,6 +3,7 @@
 mod admission;
 mod archive;
 mod audit;
+mod belonging;
 mod census;
 mod changes;
 mod coverage;

@@ -21,7 +21,7 @@ use crate::target::{Target, is_of_copying};
 use crate::{Error, moments};
 
 pub(crate) const BEAT_INTERVAL: Duration = Duration::from_secs(1);
-const POLL: Duration = Duration::from_millis(200);
+pub(crate) const POLL: Duration = Duration::from_millis(200);
 /// A process that has given no sign of life for this long is replaced. That is safe even if it is only slow.
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 const SILENCE_OF_THE_LIVING: Duration = Duration::from_secs(6);

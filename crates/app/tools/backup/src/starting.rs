@@ -3,12 +3,13 @@
 use std::cell::Cell;
 
 use tidepool_base::Timestamp;
-use tidepool_server::{Cursor, Fingerprint, Spool, Terms};
+use tidepool_server::{Fingerprint, Spool, Terms};
 
 use crate::Error;
 use crate::admission::{check_history, check_source};
 use crate::archive::{Archive, Manifest, Origin, Segment, Series};
-use crate::census::{Pledge, SeriesTag};
+use crate::belonging::{Cursors, await_volume};
+use crate::census::Pledge;
 use crate::history::Note;
 use crate::moments::Clock;
 use crate::shipping::{Predecessors, Shipper, await_turn};
@@ -36,10 +37,13 @@ struct Earlier {
 
 impl Earlier {
     async fn find(archive: &Archive) -> Result<Option<Earlier>, Error> {
+        let homed = archive.homed_series().await?;
+        let is_stray =
+            |it: &Series| it.origin().is_some() && homed.iter().all(|own| own.name != it.name);
         let followed = survey::all(archive)
             .await?
             .into_iter()
-            .filter(|it| it.is_followed() && it.end.is_some());
+            .filter(|it| it.is_followed() && it.end.is_some() && !is_stray(&it.series));
         let Some(Survey { series, manifests, end: Some((last, mut end)), .. }) =
             followed.max_by_key(Survey::reach)
         else {
@@ -72,6 +76,7 @@ pub(crate) async fn next<'a>(
     stop: &Cell<bool>,
 ) -> Result<Option<Start<'a>>, Error> {
     if !terms.is_followed {
+        await_volume(source, archive, terms, stop).await?;
         return begin(source, archive, terms, Predecessors::default(), None).await.map(Some);
     }
     loop {
@@ -91,18 +96,22 @@ pub(crate) async fn next<'a>(
             let (mut rivals, others): (Vec<_>, Vec<_>) =
                 namesakes.partition(|(tag, it)| it.is_in_doubt || own == Some(*tag));
             if !others.is_empty() {
-                let here = tags_in(archive).await?;
-                rivals.extend(others.into_iter().filter(|it| here.contains(&it.0)));
+                let here = archive.homed_series().await?;
+                let is_here = |tag| here.iter().any(|series| series.tag() == Some(tag));
+                rivals.extend(others.into_iter().filter(|it| is_here(it.0)));
             }
             Ok(rivals.into_iter().map(|it| it.0).chain(own).collect())
         };
         if await_turn(source, rivals_in, stop).await? && stop.get() {
             return Ok(None);
         }
+        if await_volume(source, archive, terms, stop).await? {
+            continue;
+        }
         check_source(source, archive).await?;
         // One that has begun since then is a rival, and not a leftover.
         let known = Vec::from_iter(spool.cursors.into_keys());
-        let mut replaced = cursors_of(source, Some(archive), terms).await?;
+        let mut replaced = Cursors::of(source, Some(archive), terms).await?.replaceable();
         replaced.retain(|tag| known.contains(tag));
         match resume_or_begin(source, archive, terms, Predecessors { known, replaced }).await {
             Err(Error::Replaced) => {}
@@ -159,28 +168,6 @@ async fn resume_or_begin<'a>(
         );
     }
     begin(source, archive, terms, predecessors, parting).await
-}
-
-/// The tags of the followed cursors that are kept for a place. One that has lost all its files is known by its name.
-pub(crate) async fn cursors_of(
-    source: &Target,
-    archive: Option<&Archive>,
-    terms: &Terms,
-) -> Result<Vec<u32>, Error> {
-    let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
-    let here = if let Some(archive) = archive { tags_in(archive).await? } else { Vec::new() };
-    let is_here = |(tag, it): &(&u32, &Cursor)| it.terms.is_followed && here.contains(tag);
-    let has_files = spool.cursors.iter().any(|it| is_here(&it));
-    let own = spool.cursors.iter().filter(|it| match has_files {
-        true => is_here(it),
-        false => it.1.shares_name_with(terms),
-    });
-    Ok(own.map(|it| *it.0).collect())
-}
-
-async fn tags_in(archive: &Archive) -> Result<Vec<u32>, Error> {
-    let all = archive.all_series().await?;
-    Ok(all.iter().filter_map(|it| it.origin()?.tag).map(|SeriesTag(tag)| tag).collect())
 }
 
 /// `parting` says that the cluster is known to have a series only so far.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::admission::check_source;
 use crate::archive::{Archive, File, KeyOptions, Manifest, Moment, RETRY_PAUSE, Segment, Series};
 use crate::audit::Audit;
+use crate::belonging::{Cursors, MOUNT_PATIENCE};
 use crate::history::Notes;
 use crate::moments::Clock;
 use crate::pace::Pace;
@@ -24,8 +25,7 @@ use crate::shipping::Shipper;
 use crate::starting::{self, Start};
 use crate::stepping_down::HANDOVER_KEY;
 use crate::target::{Position, Stage, Target};
-use crate::volume::Presence;
-use crate::{Error, StandbyOptions, jobs_for, moments, rows};
+use crate::{Error, StandbyOptions, jobs_for, moments, rows, survey};
 
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a segment this big, the next follows at once.
@@ -178,6 +178,9 @@ pub(crate) async fn ship(site: &Site<'_>, options: &BackupOptions) -> Result<(),
             Pairing::make(source, archive, &series).await?;
         }
         let pairing = Pairing::through(source, archive).await?.filter(|_| options.follow);
+        if segments > 0 {
+            series.settle(options.follow).await;
+        }
         let run = Run {
             site,
             source,
@@ -207,11 +210,13 @@ pub(crate) async fn ship(site: &Site<'_>, options: &BackupOptions) -> Result<(),
             outcome = run.archive_log(&mut shipper) => outcome,
             outcome = run.take_bases() => outcome,
             error = async { run.watch_sites(pairing.expect("it is there")).await }, if pairing.is_some() => Err(error),
+            error = run.watch_volume(&terms, segments == 0), if options.follow => Err(error),
             () = moments::note(operator, &run.moments), if options.follow => unreachable!(),
             () = run.keep_fingerprints() => unreachable!(),
             () = run.report(), if options.follow => unreachable!(),
             () = run.keep_nodes_informed(), if options.follow => unreachable!(),
         };
+        archive.unsettle();
         if options.follow && stop.get() {
             run.inform_nodes(false).await;
         }
@@ -222,7 +227,7 @@ pub(crate) async fn ship(site: &Site<'_>, options: &BackupOptions) -> Result<(),
         }
         match outcome {
             Err(Error::Replaced | Error::Rival(_)) if options.follow && stop.get() => return Ok(()),
-            Err(Error::Gap | Error::Replaced | Error::Rival(_))
+            Err(Error::Gap | Error::Replaced | Error::Rival(_) | Error::VolumeAway(_))
                 if options.follow && !stop.get() => {}
             outcome => return outcome,
         }
@@ -246,7 +251,10 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
         Err(Error::NoBackup(_)) => None,
         archive => Some(archive?),
     };
+    let mut cursors = Cursors::of(&source, archive.as_ref(), &options.terms()).await?;
+    let tags = cursors.retirable(&source).await?;
     let pairing = match &archive {
+        Some(archive) if cursors.is_old_copy || is_behind_standby(&source, archive).await? => None,
         Some(archive) => Pairing::through(&source, archive).await?.map(|it| (it, archive)),
         None => None,
     };
@@ -258,7 +266,6 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
     {
         return Err(Error::NoFirstSite);
     }
-    let tags = starting::cursors_of(&source, archive.as_ref(), &options.terms()).await?;
     for &tag in &tags {
         let end =
             async || Ok(source.operator.amend_spool(Amendment::End { tag, beats: None }).await?);
@@ -270,7 +277,45 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
     Ok(!tags.is_empty())
 }
 
+/// Whether the cluster is a standby that has applied more than the place has.
+async fn is_behind_standby(target: &Target, archive: &Archive) -> Result<bool, Error> {
+    let Some(Stage::Following(position)) = target.state().await?.map(|it| it.stage) else {
+        return Ok(false);
+    };
+    Ok(survey::all(archive).await?.iter().all(|it| it.reach().1 < position.through))
+}
+
 impl Run<'_> {
+    /// Runs until the directory lacks the series, and that is not to be waited for: it shows another place, or has been retired.
+    async fn watch_volume(&self, terms: &Terms, has_begun_series: bool) -> Error {
+        let (archive, mut complained) = (self.site.archive, Instant::now());
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let Err(error) = archive.expect_volume().await else {
+                complained = Instant::now();
+                continue;
+            };
+            let Ok(cursors) = Cursors::of(self.source, Some(archive), terms).await else {
+                continue;
+            };
+            if archive.expect_volume().await.is_ok() {
+                continue;
+            } else if self.site.stop.get() && complained.elapsed() > MOUNT_PATIENCE {
+                return error;
+            } else if !cursors.awaits_volume_of(self.tag) {
+                // It was begun beneath the mount point of a place that another machine was writing to.
+                if has_begun_series && cursors.has_own() {
+                    let end = Amendment::End { tag: self.tag, beats: None };
+                    self.source.operator.amend_spool(end).await.ok();
+                }
+                return error;
+            } else if complained.elapsed() > MOUNT_PATIENCE {
+                tracing::error!(%error, "waiting for it");
+                complained = Instant::now();
+            }
+        }
+    }
+
     /// Returns when it is told to stop.
     async fn archive_log(&self, shipper: &mut Shipper<'_>) -> Result<(), Error> {
         self.ship_segments(shipper).await?;
@@ -348,25 +393,16 @@ impl Run<'_> {
     ) -> Result<(), Error> {
         let (through, time) = (segment.through, Some(segment.time));
         let file = self.series.seal_segment(number, segment).await;
-        let mut storing = std::pin::pin!(async {
-            let Some(last) = number.checked_sub(1).map(File::Log) else {
-                return self.series.write(&file).await;
-            };
-            // Written beneath a mount point, it would leave a hole.
-            loop {
-                self.series.await_directory(last).await?;
-                self.series.write(&file).await?;
-                if self.series.presence_of(last).await != Presence::Unmounted {
-                    return Ok(());
-                }
-            }
-        });
+        let mut storing = std::pin::pin!(self.series.write(&file));
         match timeout(ARCHIVE_PATIENCE, &mut storing).await {
             Ok(outcome) => outcome?,
             Err(_) => {
                 tracing::warn!("the archive is behind, so commits wait in the cluster's spool");
                 storing.await?
             }
+        }
+        if number == 0 {
+            self.series.settle(self.options.follow).await;
         }
         self.archived.send_replace(Archived { segments: number + 1, through, epoch, time });
         Ok(())

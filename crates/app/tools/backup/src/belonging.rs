@@ -1,0 +1,149 @@
+//! Which of a cluster's cursors are kept for a place.
+//!
+//! **Invariant:** no backup gives up a cursor for lack of its series, unless the place is proved to be that cursor's. A path proves
+//! nothing: it may lead to a bare mount point, or to another machine's directory. Nor does a series' folder, which may be an old copy.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidepool_base::Timestamp;
+use tidepool_server::{Spool, Terms};
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+use crate::archive::{Archive, Series};
+use crate::shipping::{POLL, SILENCE};
+use crate::survey;
+use crate::target::Target;
+
+/// How long a backup waits for a volume before it complains, and a single one gives up.
+pub(crate) const MOUNT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// By their tags. Only followed ones count.
+#[derive(Default)]
+pub(crate) struct Cursors {
+    /// Their series are here, as far as they have been stored.
+    whole: Vec<u32>,
+    /// They have this place's name, and their series are here but end too soon.
+    shortened: Vec<u32>,
+    /// They have this place's name, but their series are not here.
+    absent: Vec<u32>,
+    /// Those of `absent` that have stored a segment, if the place is a directory.
+    unmounted: Vec<u32>,
+    /// Whether it has a series that has gone on under another name.
+    pub is_old_copy: bool,
+    has_series: bool,
+}
+
+impl Cursors {
+    /// `archive` is `None` for a directory that does not exist.
+    pub async fn of(
+        source: &Target,
+        archive: Option<&Archive>,
+        terms: &Terms,
+    ) -> Result<Cursors, Error> {
+        // In this order, since a running backup moves its cursor after it has stored a segment.
+        let spool = spool_of(source).await?;
+        let here = if let Some(archive) = archive { archive.homed_series().await? } else { vec![] };
+        let is_directory = archive.is_none_or(Archive::is_directory);
+        let mut cursors = Cursors { has_series: !here.is_empty(), ..Cursors::default() };
+        for (&tag, cursor) in spool.cursors.iter().filter(|it| it.1.terms.is_followed) {
+            let is_namesake = cursor.shares_name_with(terms);
+            match here.iter().find(|it| it.tag() == Some(tag)) {
+                Some(series) if reaches(series, cursor.stored).await? => cursors.whole.push(tag),
+                Some(_) if is_namesake => cursors.shortened.push(tag),
+                Some(_) => cursors.is_old_copy = true,
+                None if is_namesake => {
+                    cursors.absent.push(tag);
+                    cursors.unmounted.extend((is_directory && !cursor.is_in_doubt).then_some(tag));
+                }
+                None => {}
+            }
+        }
+        if cursors.has_own() {
+            (cursors.absent, cursors.unmounted, cursors.is_old_copy) = Default::default();
+        }
+        Ok(cursors)
+    }
+
+    pub fn has_own(&self) -> bool {
+        !self.whole.is_empty() || !self.shortened.is_empty()
+    }
+
+    pub fn awaits_volume_of(&self, tag: u32) -> bool {
+        self.unmounted.contains(&tag)
+    }
+
+    /// Those that a new series here takes the place of.
+    pub fn replaceable(self) -> Vec<u32> {
+        let lost = self.absent.into_iter().filter(|tag| !self.unmounted.contains(tag));
+        lost.chain(self.whole).chain(self.shortened).collect()
+    }
+
+    /// The operator's word stands in for a proof, unless a backup is seen to store them somewhere else.
+    pub async fn retirable(&mut self, source: &Target) -> Result<Vec<u32>, Error> {
+        let mut tags = self.whole.clone();
+        for &tag in self.shortened.iter().chain(&self.absent) {
+            match self.has_series && advances(source, &[tag]).await? {
+                true => self.is_old_copy |= self.shortened.contains(&tag),
+                false => tags.push(tag),
+            }
+        }
+        Ok(tags)
+    }
+}
+
+/// Returns once the directory is not taken for the mount point of a place that the cluster keeps commits for.
+/// Says whether it had to wait for that.
+pub(crate) async fn await_volume(
+    source: &Target,
+    archive: &Archive,
+    terms: &Terms,
+    stop: &Cell<bool>,
+) -> Result<bool, Error> {
+    let (mut complained, mut has_waited) = (Instant::now(), false);
+    loop {
+        let unmounted = Cursors::of(source, Some(archive), terms).await?.unmounted;
+        // One that is being stored belongs to another machine's directory.
+        if unmounted.is_empty() || advances(source, &unmounted).await? {
+            return Ok(has_waited && unmounted.is_empty());
+        }
+        let error = Error::VolumeAway(archive.place.to_string());
+        if stop.get() || complained.elapsed() > MOUNT_PATIENCE && !terms.is_followed {
+            return Err(error);
+        } else if complained.elapsed() > MOUNT_PATIENCE || !has_waited {
+            tracing::error!(%error, "waiting for it");
+            complained = Instant::now();
+        }
+        has_waited = true;
+        sleep(POLL).await;
+    }
+}
+
+async fn spool_of(source: &Target) -> Result<Spool, Error> {
+    source.patience.persist(async || Ok(source.operator.spool().await?)).await
+}
+
+async fn reaches(series: &Series, stored: Timestamp) -> Result<bool, Error> {
+    match survey::Survey::of(series.clone()).await {
+        Err(error) if error.is_of_one_file() => Ok(false),
+        survey => Ok(survey?.reach().1 >= stored),
+    }
+}
+
+/// Whether a backup is storing segments for one of those cursors.
+async fn advances(source: &Target, tags: &[u32]) -> Result<bool, Error> {
+    let positions = async || {
+        let spool = spool_of(source).await?;
+        let run = spool.unbroken().filter(|(tag, it)| tags.contains(tag) && it.runner.is_some());
+        Ok::<_, Error>(run.map(|it| it.1.stored).max())
+    };
+    let (before, began) = (positions().await?, Instant::now());
+    while before.is_some() && began.elapsed() < SILENCE {
+        sleep(POLL).await;
+        if positions().await? > before {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
