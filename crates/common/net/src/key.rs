@@ -30,6 +30,10 @@ pub enum SecretError {
          copy it, and restart the process with the copy as its --key-file"
     )]
     EncryptsData(String),
+    #[error(
+        "the secret file {0} begins with a byte order mark, which would be part of the secret; save it as plain ASCII"
+    )]
+    ByteOrderMark(String),
 }
 
 pub fn read_private_file(path: &Path) -> Result<Vec<u8>, SecretError> {
@@ -59,9 +63,21 @@ impl Key {
     }
 
     pub(crate) fn read(path: &Path) -> Result<Key, SecretError> {
+        Key::of_file(path, &read_private_file(path)?)
+    }
+
+    /// A secret that is in use keeps its mark, since all its copies have it.
+    pub(crate) fn read_new(path: &Path) -> Result<Key, SecretError> {
         let text = read_private_file(path)?;
+        match encoding_rs::Encoding::for_bom(&text) {
+            Some(_) => Err(SecretError::ByteOrderMark(path.display().to_string())),
+            None => Key::of_file(path, &text),
+        }
+    }
+
+    fn of_file(path: &Path, text: &[u8]) -> Result<Key, SecretError> {
         let length = text.trim_ascii().len();
-        Key::new(&text).ok_or_else(|| SecretError::TooShort { path: path.to_owned(), length })
+        Key::new(text).ok_or_else(|| SecretError::TooShort { path: path.to_owned(), length })
     }
 
     /// A value that only holders of the key can compute, and that serves one `purpose` alone.

@@ -67,7 +67,7 @@ pub(crate) fn note_key_file(path: &Path) {
 
 fn read(path: &Path) -> Result<Vec<Key>, SecretError> {
     // The new one is read first, so that it is not missed while it is moved over the old.
-    let new = match Key::read(&path.with_added_extension("new")) {
+    let new = match Key::read_new(&path.with_added_extension("new")) {
         Err(SecretError::Unreadable { source, .. }) if source.kind() == ErrorKind::NotFound => None,
         outcome => Some(outcome),
     };

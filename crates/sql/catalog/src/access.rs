@@ -35,7 +35,7 @@ pub struct Role {
     /// Those of its settings that a superuser is known to have stored, each with its database if it is for one.
     /// Earlier releases let any role store its own `pgaudit.` settings.
     pub vouched_settings: Vec<(Option<ObjectId>, String)>,
-    /// See [`crate::Catalog::keeps_audited_constants`].
+    /// Only release 0.6 reads it.
     pub is_since_hidden_constants: bool,
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use tidepool_types::{Result, SqlError};
 
-use crate::{Access, Catalog, Collation, Grantable, Object, ObjectId};
+use crate::{Access, Collation, Grantable, Object, ObjectId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Database {
@@ -26,17 +26,8 @@ pub struct Database {
     pub settings: Vec<(ObjectId, String, String)>,
     pub access: Access,
     pub comment: Option<String>,
-    /// See [`Catalog::keeps_audited_constants`].
+    /// Only release 0.6 reads it.
     pub is_since_hidden_constants: bool,
-}
-
-impl Catalog {
-    /// Whether the audit trail shows strings unless it is told otherwise, as it did up to release 0.5. That is so while
-    /// the cluster has a role or a database that such a release stored, since its auditors' settings are in those.
-    pub fn keeps_audited_constants(&self) -> bool {
-        self.roles().any(|it| !it.is_since_hidden_constants)
-            || self.databases().any(|it| !it.is_since_hidden_constants)
-    }
 }
 
 impl Database {

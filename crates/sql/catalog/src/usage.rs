@@ -85,8 +85,6 @@ pub fn count_write(table: &Table, event: Event) {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Path {
     relation: Option<ObjectId>,
-    /// How many rows a condition has reached would tell of those that a policy hides.
-    counts_rows: bool,
 }
 
 impl Path {
@@ -95,20 +93,15 @@ impl Path {
     pub fn by_key(table: &Table, index: Option<usize>) -> Path {
         let key =
             index.map(|at| table.indexes[at].id).or(table.primary_key.as_ref().map(|it| it.id));
-        Path {
-            relation: Some(key.unwrap_or(table.id)).filter(|_| !table.is_temporary()),
-            counts_rows: !table.has_row_security,
-        }
+        Path { relation: Some(key.unwrap_or(table.id)).filter(|_| !table.is_temporary()) }
     }
 
     pub fn whole(table: &Table) -> Path {
-        let path = Path::by_key(table, None);
-        Path { relation: path.relation.and(Some(table.id)), ..path }
+        Path { relation: Some(table.id).filter(|_| !table.is_temporary()) }
     }
 
     #[inline]
     pub fn count(self, scans: usize, rows: usize) {
-        let rows = if self.counts_rows { rows } else { 0 };
         if let Some(id) = self.relation.filter(|_| scans + rows > 0) {
             count(id, |it| {
                 it.scans += scans as u64;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidepool_types::{Result, Value};
 
-use crate::{Catalog, Column, ObjectId, SearchPath};
+use crate::{Catalog, Column, ObjectId, SearchPath, Table};
 
 /// Who reads a virtual table or calls a catalog function.
 #[derive(Clone, Debug)]
@@ -24,6 +24,14 @@ impl Viewer {
     /// Whether it may see the statements of `role`.
     pub fn may_watch(&self, role: ObjectId) -> bool {
         [role, ObjectId::READ_ALL_STATISTICS].iter().any(|&it| self.catalog.acts_as(self.role, it))
+    }
+
+    /// How many rows a condition has reached would tell of those that a policy or a view hides.
+    pub fn may_count_rows_read(&self, table: &Table) -> bool {
+        let lineage = || self.catalog.ancestors_of(table.id).map(|it| &**it).chain([table]);
+        !lineage().any(|it| it.has_row_security)
+            && (self.catalog.acts_as(self.role, ObjectId::READ_ALL_STATISTICS)
+                || lineage().any(|it| self.catalog.may_read_every_row(self.role, it.id)))
     }
 }
 

@@ -223,13 +223,19 @@ pub fn der_elements(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
 fn end_point_hash(certificate: &[u8]) -> Option<Vec<u8>> {
     const RSA: &[u8] = &[0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];
     const ECDSA: &[u8] = &[0x2a, 0x86, 0x48, 0xce, 0x3d, 0x04, 0x03];
+    const SHA2: &[u8] = &[0x60, 0x86, 0x48, 0x01, 0x65, 0x03, 0x04, 0x02];
+    const PSS: u8 = 10;
     // Certificate ::= SEQUENCE { contents, SEQUENCE { algorithm, parameters }, signature }
     let (_contents, rest) = der_element(der_element(certificate)?.0)?;
-    let (algorithm, _) = der_element(der_element(rest)?.0)?;
+    let (mut algorithm, parameters) = der_element(der_element(rest)?.0)?;
+    if algorithm.split_last()? == (&PSS, RSA) {
+        // Its parameters begin with the hash, under a tag.
+        algorithm = (0..4).try_fold(parameters, |outer, _| Some(der_element(outer)?.0))?;
+    }
     let hash = match algorithm.split_last()? {
-        (5 | 11, RSA) | (2, ECDSA) => &digest::SHA256,
-        (12, RSA) | (3, ECDSA) => &digest::SHA384,
-        (13, RSA) | (4, ECDSA) => &digest::SHA512,
+        (5 | 11, RSA) | (2, ECDSA) | (1, SHA2) => &digest::SHA256,
+        (12, RSA) | (3, ECDSA) | (2, SHA2) => &digest::SHA384,
+        (13, RSA) | (4, ECDSA) | (3, SHA2) => &digest::SHA512,
         _ => return None,
     };
     Some(digest::digest(hash, certificate).as_ref().to_vec())

@@ -94,14 +94,19 @@ pub(crate) fn relations_view(
         Box::pin(async move {
             let all = usage::sum(findings.await.into_iter().flat_map(|finding| finding.relations));
             let row = |(id, it): (ObjectId, RelationUsage)| {
-                let counts = [it.scans, it.rows_read, it.inserted, it.updated, it.deleted];
-                [id.into()].into_iter().chain(counts.map(|it| Value::Int(it as i64))).collect()
+                let is_shown = match viewer.catalog.relation(id)? {
+                    Relation::Table(table) | Relation::Index(table, _) => {
+                        viewer.may_count_rows_read(table)
+                    }
+                    _ => true,
+                };
+                let rows_read = if is_shown { it.rows_read } else { 0 };
+                let counts = [it.scans, rows_read, it.inserted, it.updated, it.deleted];
+                Some(
+                    [id.into()].into_iter().chain(counts.map(|it| Value::Int(it as i64))).collect(),
+                )
             };
-            Ok(all
-                .into_iter()
-                .filter(|it| viewer.catalog.relation(it.0).is_some())
-                .map(row)
-                .collect())
+            Ok(all.into_iter().filter_map(row).collect())
         })
     })
 }

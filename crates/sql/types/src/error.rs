@@ -59,6 +59,8 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// Whether a routine wrote its message, which may then quote anything.
+    pub is_from_raise: bool,
     /// Set if the engine raised it.
     #[serde(skip)]
     pub engine: Option<EngineError>,

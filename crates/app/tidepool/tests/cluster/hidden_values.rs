@@ -47,6 +47,32 @@ fn tableoid_and_the_where_of_copy_take_select() {
 }
 
 #[test]
+fn statistics_count_no_rows_that_a_parents_policy_or_a_view_hides() {
+    let (_cluster, clerk) = &mut as_clerk(
+        "CREATE TABLE guarded (id int PRIMARY KEY, is_private bool) PARTITION BY HASH (id);
+         CREATE TABLE middle PARTITION OF guarded FOR VALUES WITH (MODULUS 1, REMAINDER 0) PARTITION BY LIST (id);
+         CREATE TABLE leaf PARTITION OF middle DEFAULT;
+         INSERT INTO guarded SELECT n, n > 5 FROM generate_series(1, 300) n;
+         CREATE TABLE viewed (LIKE guarded INCLUDING ALL); CREATE TABLE open (LIKE guarded INCLUDING ALL);
+         INSERT INTO viewed TABLE guarded; INSERT INTO open TABLE guarded;
+         ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY retail ON guarded USING (NOT is_private);
+         CREATE VIEW retail WITH (security_barrier) AS SELECT * FROM viewed WHERE NOT is_private;
+         GRANT SELECT ON guarded, retail, open TO clerk",
+    );
+    for name in ["guarded", "retail", "open"] {
+        rows(
+            clerk,
+            &format!("SELECT * FROM {name} WHERE id BETWEEN 1 AND 20; SELECT * FROM {name}"),
+        );
+    }
+    let counted = "SELECT relname FROM pg_stat_user_tables WHERE seq_tup_read + idx_tup_fetch > 0
+        UNION SELECT relname FROM pg_stat_user_indexes WHERE idx_tup_read > 0 ORDER BY 1";
+    assert_eq!(rows(clerk, counted), ["open"]);
+    rows(clerk, "RESET ROLE");
+    assert_eq!(rows(clerk, counted), ["open", "viewed"]);
+}
+
+#[test]
 fn explain_shows_the_same_whether_or_not_hidden_rows_meet_a_condition() {
     let (_cluster, clerk) = &mut as_clerk(
         "CREATE TABLE clients (id int PRIMARY KEY, is_private bool, balance numeric);

@@ -453,7 +453,7 @@ fn a_role_that_exempted_itself_under_it_is_audited() {
 }
 
 #[test]
-fn its_auditors_still_get_strings_until_they_are_switched_off() {
+fn its_auditors_get_strings_only_if_they_ask() {
     let written = Written::named("old-exemptions");
     let cluster = crate::backups::restore(&written.0.path().join("archive"), &[]);
     let admin = &mut cluster.connect(0);
@@ -462,9 +462,9 @@ fn its_auditors_still_get_strings_until_they_are_switched_off() {
         "CREATE USER newcomer PASSWORD 'secret'; ALTER ROLE newcomer SET pgaudit.log = 'read'",
     );
     let log_in = || cluster.config(0).user("newcomer").password("secret").connect(NoTls).unwrap();
-    rows(&mut log_in(), "SELECT 'in plain sight'");
-    rows(admin, "ALTER DATABASE tidepool SET tidepool.audit_constants = off");
     rows(&mut log_in(), "SELECT 'sesame'");
+    rows(admin, "ALTER DATABASE tidepool SET tidepool.audit_constants = on");
+    rows(&mut log_in(), "SELECT 'in plain sight'");
     let log = std::fs::read_to_string(cluster.process("node0").log).unwrap();
     assert_eq!(
         ["in plain sight", "SELECT '...'", "sesame"].map(|it| log.contains(it)),

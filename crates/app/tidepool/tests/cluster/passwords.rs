@@ -77,13 +77,24 @@ fn a_new_cluster_logs_no_string_whatever_it_is_called() {
         "DO $$ BEGIN EXECUTE format('INSERT INTO kept VALUES (1, %L)', (SELECT min(phrase) FROM kept)); END $$",
         "PREPARE keep(text) AS INSERT INTO kept VALUES (2, $1); EXECUTE keep('sesame')",
         "SET search_path = public, elsewhere",
+        "CREATE FUNCTION unlock(password text) RETURNS void LANGUAGE plpgsql
+            AS $$ BEGIN EXECUTE format('SET LOCAL app.key = %I', password); END $$; SELECT unlock('sesame')",
+        "SELECT x'5e5a3e', b'010110101010' AS password",
+        "DO $$ BEGIN RAISE insufficient_privilege USING message = 'not sesame'; EXCEPTION WHEN OTHERS THEN END $$",
     ] {
         rows(admin, statement);
     }
+    assert_eq!(
+        sqlstate(admin, "DO $$ BEGIN RAISE 'no %', 'sesame' USING errcode = '42501'; END $$"),
+        "42501"
+    );
     admin.execute("INSERT INTO kept VALUES ($1, $2)", &[&815, &"sesame"]).unwrap();
 
     let log = std::fs::read_to_string(cluster.process("node0").log).unwrap();
-    let leaks: Vec<_> = log.lines().filter(|line| line.contains("sesame")).collect();
+    let leaks: Vec<_> = log
+        .lines()
+        .filter(|line| ["sesame", "5e5a3e", "010110101010"].iter().any(|it| line.contains(it)))
+        .collect();
     assert!(leaks.is_empty(), "{leaks:#?}");
     for shown in ["INSERT INTO kept VALUES (4711, '...')", "815,<redacted>", "public, elsewhere"] {
         assert!(log.contains(shown), "{shown}");

@@ -299,6 +299,13 @@ fn a_bad_file_leaves_the_earlier_one_in_force() {
 }
 
 #[test]
+fn a_new_secret_with_a_byte_order_mark_is_refused() {
+    let cluster = start("--nodes 1");
+    write_secret(&cluster.dir().join("secret.new"), "\u{feff}n");
+    reload(&cluster, "node0", &["begins with a byte order mark"]);
+}
+
+#[test]
 fn a_secret_that_encrypts_data_is_not_rotated_away() {
     let cluster = start("--nodes 1");
     let secret = cluster.dir().join("secret");

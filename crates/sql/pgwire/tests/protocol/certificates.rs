@@ -132,6 +132,18 @@ fn a_nodes_certificate_needs_no_extensions_but_must_match_its_key() {
     assert!(Server::new(&options("ca.key")).is_err());
 }
 
+#[test]
+fn a_login_is_bound_to_a_certificate_that_is_signed_with_pss() {
+    let bank = Authority::default();
+    let bound = format!("channel_binding=require password='{}'", crate::server::PASSWORD);
+    for hash in ["sha256", "sha384", "sha512"] {
+        bank.openssl(&format!(
+            "req -x509 -nodes -newkey rsa:2048 -keyout key -out own -subj /CN=localhost -{hash} -sigopt rsa_padding_mode:pss"
+        ));
+        assert!(bank.logs_in(&TestServer::with(showing(&bank, "own", "key")), &bound), "{hash}");
+    }
+}
+
 fn showing(bank: &Authority, chain: &str, key: &str) -> ClientOptions {
     ClientOptions {
         tls_certificate: Some(bank.path(chain)),

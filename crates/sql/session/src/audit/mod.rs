@@ -9,7 +9,7 @@ mod targets;
 mod trail;
 
 use tidepool_query::NodeEnum;
-use tidepool_query::ast::Token::{CComment, Sconst, SqlComment, Usconst};
+use tidepool_query::ast::Token::{Bconst, CComment, Sconst, SqlComment, Usconst, Xconst};
 use tidepool_types::{Result, SqlError, SqlState};
 use tokio::time::Instant;
 
@@ -67,16 +67,17 @@ impl Session {
             return tracing::warn!(user = self.login.role.name, "denied");
         }
         let statement = crate::statistics::text::normalize(&self.activity.lock().query);
+        let reason = if error.is_from_raise { "raised by a routine" } else { &error.message };
         tracing::warn!(
             target: "audit",
             user = self.login.role.name,
             role = self.settings.role_name(self.binder.role()),
             client = self.login.address.map(tracing::field::display),
-            reason = error.message,
+            reason,
             statement,
             "denied"
         );
-        self.take_room(error.message.len() + statement.len());
+        self.take_room(reason.len() + statement.len());
     }
 }
 
@@ -90,7 +91,11 @@ fn without_strings(text: &str) -> String {
     let words = words.filter_map(|token| {
         let word = text.get(token.start as usize..token.end as usize)?;
         let is_value = values.as_mut().is_some_and(|it| it.is_value(word));
-        Some(if is_value || matches!(token.token(), Sconst | Usconst) { "'...'" } else { word })
+        Some(if is_value || matches!(token.token(), Sconst | Usconst | Bconst | Xconst) {
+            "'...'"
+        } else {
+            word
+        })
     });
     words.collect::<Vec<_>>().join(" ")
 }

@@ -389,7 +389,8 @@ impl Session {
         let listed = (!parameters.is_empty())
             .then(|| Vec::from_iter(parameters.iter().map(field)).join(","));
         let text = match (has_password, policy.logs_constants) {
-            (true, _) => without_strings(text),
+            (true, false) => without_strings(&with_constants_hidden(text)),
+            (true, true) => without_strings(text),
             (false, false) => with_constants_hidden(text),
             (false, true) => text.to_owned(),
         };

@@ -14,9 +14,6 @@ impl Session {
     pub(crate) async fn load_settings(&mut self, startup: &[(String, String)]) -> Result<()> {
         let catalog = despite_recovery(async || self.catalog.current().await).await?;
         self.learn_whether_standby().await?;
-        if catalog.keeps_audited_constants() {
-            self.settings.start_with(self.context.styles, definitions::AUDIT_CONSTANTS, "on")?;
-        }
         let login = self.login.role.clone();
         let in_database = |role: ObjectId| {
             let settings =
