@@ -297,6 +297,6 @@ impl RowLocks {
         let index = all.partition_point(|it| it.place.is_before(place));
         all.insert(index, Booking { transaction, grant, place, is_open: true, terms });
         self.bookings.count_closed();
-        Some(Outcome::Booked(place))
+        Some(Outcome::Booked(place, leaf.newest(key).1))
     }
 }

@@ -329,7 +329,7 @@ impl LockTable {
             Outcome::Granted(_)
                 | Outcome::Entered(_)
                 | Outcome::Chained { .. }
-                | Outcome::Booked(_)
+                | Outcome::Booked(..)
         );
         outbox.answer(caller, outcome);
         if want.may_take_row() && !row.waiters.is_empty() {

@@ -655,7 +655,7 @@ pub enum Outcome {
     /// `Refused`, to a ranked reservation on a row that others pass along a chain.
     JoinChain,
     /// A lazy increment has this place in its row's line (`bookings.rs`).
-    Booked(Place),
+    Booked(Place, Timestamp),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -50,6 +50,9 @@ pub enum EngineError {
         "could not serialize access because another transaction has overtaken a lazy increment"
     )]
     LostTurn,
+    /// A bug: the request does not fit the state of its transaction, which is rolled back.
+    #[error("internal error: {0}")]
+    Misfit(&'static str),
 
     // The rest come from `Transaction`, never from an `Engine`.
     #[error("could not serialize access due to concurrent update")]
@@ -137,6 +140,7 @@ impl EngineError {
             Self::DiskFull => "53100",
             Self::NotServing(_) => "57P03",
             Self::OutcomeUnknown(_) => "08007",
+            Self::Misfit(_) => "XX000",
         }
     }
 }

@@ -165,7 +165,9 @@ pub enum Request {
     /// the earlier ones to come for their own turns. If one is refused, a holder of the row has broken its booking.
     TakeTurns {
         locks: Vec<KeyLock>,
-        /// The next request. The locks are then shared reservations, which wait for no booking, and their holders commit in the order of their draws,
+        /// They are refused if a row may have left its key after this: see [`Booking::since`].
+        since: Option<Timestamp>,
+        /// The next request, or else this says nothing. The locks are then shared reservations, which wait for no booking, and their holders commit in the order of their draws,
         /// as after [`Request::Rank`]. But it may go on to anything, and if it is overtaken it fails with [`crate::EngineError::LostTurn`].
         draw: Option<crate::Draw>,
     },
@@ -286,6 +288,8 @@ pub enum Reply {
     Dispensed(crate::Dispensed),
     /// With the later draws of a [`Request::Rank`], each with its sequence.
     DispensedAhead(crate::Dispensed, Vec<(TreeId, crate::Dispensed)>),
+    /// To the draw of a [`Request::TakeTurns`], if it has given the transaction its one rank.
+    DispensedInTurn(crate::Dispensed),
     /// To the `Acquire` after a [`Request::Rank`]: it has taken nothing, and had better lock those rows.
     Unranked,
     Committed,
@@ -302,6 +306,8 @@ pub enum Reply {
 pub struct Booking {
     pub row: RowKey,
     pub increment: Arc<Increment>,
+    /// Any row that has come to the key after this is another. Pages keep the marks that tell.
+    pub since: Timestamp,
 }
 
 /// A row that a statement has waited for. Any row that has come to its key after `since` is another.

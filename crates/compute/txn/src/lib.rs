@@ -16,9 +16,10 @@ pub use tidepool_protocol::*;
 /// The clock for all that SQL times. Unlike the standard library's, the simulator can stop it.
 pub use tokio::time::Instant;
 pub use transaction::{
-    Assignment, Courtesy, Decision, Delegation, Doubt, DrawingHabit, EventBlock, Foresight, Gate,
-    GuessHabit, IncrementHabit, Increments, Interrupt, Isolation, Landing, Loan, LockUse, Locked,
-    Mandate, PieceId, Prepared, Reading, Receipt, RecordedEvent, RehearsalHabit, Savepoint,
-    Scanner, Script, Source, Transaction, TreeUse, Turn, Verified, View, ViewAge, WriteMark,
-    clean_up_after_writers, list_prepared, lock_at_any_width, note_key, noted_tree, noted_writer,
+    Assignment, Courtesy, Decision, Definitions, DefinitionsMark, Delegation, Doubt, DrawingHabit,
+    EventBlock, Foresight, Gate, GuessHabit, IncrementHabit, Increments, Interrupt, Isolation,
+    Landing, Loan, LockUse, Locked, Mandate, PieceId, Prepared, Reading, Receipt, RecordedEvent,
+    RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, TreeUse, Turn, Verified, View,
+    ViewAge, WriteMark, clean_up_after_writers, list_prepared, lock_at_any_width, note_key,
+    noted_tree, noted_writer,
 };

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId, planted};
 use tidepool_txn::{
-    EngineError, Isolation, Redefinition, Reliance, TableLock, TableLockMode, Transaction, ViewAge,
+    DefinitionsMark, EngineError, Isolation, Redefinition, Reliance, TableLock, TableLockMode,
+    Transaction, ViewAge,
 };
 use tidepool_types::{Context, Result, SqlError, sql_error};
 
@@ -246,6 +247,17 @@ impl CatalogSession {
         }
     }
 
+    pub fn mark_definitions(&self) -> DefinitionsMark {
+        self.cache.look(|it| DefinitionsMark { edition: it.edition(), stamp: it.stamp() })
+    }
+
+    /// See [`tidepool_txn::Definitions::still_hold`].
+    pub async fn keeps_definitions_of(&self, mark: DefinitionsMark) -> Result<bool> {
+        let now = self.cache.current().await?;
+        // The committed catalog does not hear what its overlays are asked.
+        Ok(now.edition() == mark.edition || now.stamp() == mark.stamp && !self.has_overlay())
+    }
+
     #[cold]
     fn being_scanned(&self, barred: TableLock) -> SqlError {
         let (catalog, table) = (self.last_seen(), ObjectId(barred.id as u32));
@@ -412,11 +424,10 @@ impl CatalogSession {
     /// Does what the statements have left for the transaction's end.
     #[inline]
     pub(crate) async fn finish_statements(&self, transaction: &Transaction) -> Result<()> {
-        self.mark_ended(transaction).inspect_err(|_| {
-            transaction.rollback();
-            self.rollback();
-        })?;
+        self.mark_ended(transaction).inspect_err(|_| self.fail_commit(transaction))?;
         self.make_deferred_checks(transaction).await?;
+        let confirmed = self.confirm_shared_increments(transaction).await;
+        confirmed.inspect_err(|_| self.fail_commit(transaction))?;
         self.forget_snapshots();
         Ok(())
     }
@@ -427,16 +438,16 @@ impl CatalogSession {
         let deferred: Vec<_> = self.deferrals.take().unchecked().cloned().collect();
         if !deferred.is_empty() {
             let context = Context::default();
-            Box::pin(self.check_references(transaction, &deferred, &context)).await.inspect_err(
-                |_| {
-                    if !transaction.may_resume() {
-                        transaction.rollback();
-                    }
-                    self.rollback();
-                },
-            )?;
+            let checked = Box::pin(self.check_references(transaction, &deferred, &context)).await;
+            checked.inspect_err(|_| self.fail_commit(transaction))?;
         }
         Ok(())
+    }
+
+    #[cold]
+    fn fail_commit(&self, transaction: &Transaction) {
+        transaction.rollback_unless_resumed();
+        self.rollback();
     }
 
     async fn commit_draft(&self, transaction: &Transaction) -> Result<()> {
@@ -444,10 +455,7 @@ impl CatalogSession {
             self.end_temporary_work(transaction)?;
             self.charge_commit(transaction).await
         };
-        ending.await.inspect_err(|_| {
-            transaction.rollback();
-            self.rollback();
-        })?;
+        ending.await.inspect_err(|_| self.fail_commit(transaction))?;
         if self.draft.borrow().is_empty() {
             return Ok(transaction.commit().await?);
         }
@@ -458,7 +466,9 @@ impl CatalogSession {
             Ok(dead) => transaction.commit().await.map(|()| dead).map_err(SqlError::from),
             Err(error) => Err(error),
         };
-        transaction.rollback();
+        if outcome.is_err() {
+            transaction.rollback_unless_resumed();
+        }
         match outcome {
             Ok(dead) => {
                 self.temporary.borrow_mut().apply(

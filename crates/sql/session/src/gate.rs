@@ -3,12 +3,14 @@
 //! A *rerun point* is a moment to which all of the session can be brought back (`restore.rs`). It stands until
 //! anything is made final or a transaction ends. Meanwhile the transaction may speculate.
 
-use std::pin::pin;
-use std::rc::Rc;
+use std::pin::{Pin, pin};
+use std::rc::{Rc, Weak};
 
 use tidepool_base::{mark, planted};
 use tidepool_catalog::CatalogSession;
-use tidepool_txn::{EngineError, Gate, Source, Transaction, Verified};
+use tidepool_txn::{
+    Definitions, DefinitionsMark, EngineError, Gate, Reliance, Source, Transaction, Verified,
+};
 use tidepool_types::{Result, SqlError};
 
 use crate::Session;
@@ -28,8 +30,27 @@ pub enum Failure {
 }
 
 pub(crate) fn gate_for(catalog: &Rc<CatalogSession>) -> Rc<Gate> {
-    let catalog = Rc::downgrade(catalog);
-    Rc::new(Gate::new(move || catalog.upgrade().map(|it| it.reliance()).unwrap_or_default()))
+    Rc::new(Gate::new(SessionDefinitions(Rc::downgrade(catalog))))
+}
+
+struct SessionDefinitions(Weak<CatalogSession>);
+
+impl Definitions for SessionDefinitions {
+    fn reliance(&self) -> Reliance {
+        self.0.upgrade().map(|it| it.reliance()).unwrap_or_default()
+    }
+
+    fn mark(&self) -> DefinitionsMark {
+        self.0.upgrade().map(|it| it.mark_definitions()).unwrap_or_default()
+    }
+
+    fn still_hold(&self, mark: DefinitionsMark) -> Pin<Box<dyn Future<Output = bool>>> {
+        let catalog = self.0.upgrade();
+        Box::pin(async move {
+            let Some(catalog) = catalog else { return false };
+            catalog.keeps_definitions_of(mark).await.unwrap_or(false)
+        })
+    }
 }
 
 /// For [`tidepool_types::Context::on_clock`].
@@ -135,6 +156,13 @@ impl Session {
 
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
+        let error = match self.transaction.as_ref().filter(|_| error.engine.is_none()) {
+            Some(transaction) => {
+                let mut turns = Box::pin(transaction.take_turns_for_error());
+                self.alarm.watch(turns.as_mut()).await.map_or_else(SqlError::from, |()| error)
+            }
+            None => error,
+        };
         let is_last_word = error.engine.is_none() && self.subtransactions.is_empty();
         let error = match is_last_word {
             true => self.verify_for_rollback().await.err().unwrap_or(error),

@@ -119,7 +119,7 @@ impl Relock {
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped) => {}
             (None, _) if planted!(relock_outlives_transaction) => {}
-            (Some(held), Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Booked(_)) => {
+            (Some(held), Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Booked(..)) => {
                 held.location = location;
             }
             (Some(_), outcome) => {

@@ -71,8 +71,8 @@ pub struct Item {
     is_turned_away: bool,
     /// Whether its owner's answer was not what its premise expects.
     is_disproved: bool,
-    /// If its last grant was [`Outcome::Booked`].
-    booked: Option<Place>,
+    /// If its last grant was [`Outcome::Booked`]: its place, and [`Booking::since`].
+    booked: Option<(Place, Timestamp)>,
     state: State,
 }
 
@@ -102,6 +102,12 @@ impl Item {
 
     pub fn in_turn(mut self, turn: Turn, is_ranked: bool) -> Item {
         (self.want.turn, self.want.is_ranked) = (turn, is_ranked);
+        self
+    }
+
+    /// See [`Want::incumbent_at`].
+    pub fn only_for_row_of(mut self, moment: Option<Timestamp>) -> Item {
+        self.want.incumbent_at = moment;
         self
     }
 
@@ -747,8 +753,9 @@ impl Transaction {
                 self.handover.enter(shard, self.id.number, (row.clone(), location), unstamped);
                 State::Granted { grant: ticket, location, fetched: None }
             }
-            Outcome::Booked(place) => {
-                acquisition.items[index].booked = Some(place);
+            Outcome::Booked(place, changed) => {
+                let since = acquisition.began.expect("it has asked").max(changed);
+                acquisition.items[index].booked = Some((place, since));
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
@@ -983,7 +990,7 @@ impl Transaction {
     pub fn drop_acquisition(&mut self, shard: &mut Services, failed: &Acquisition) {
         match &failed.purpose {
             Purpose::Commit(commit) => self.turn_down(shard, commit),
-            _ if self.is_rank_heard => {}
+            _ if self.is_rank_heard => self.forget_draw_in_turn(shard),
             _ => self.ranking.end(shard),
         }
     }
@@ -1007,10 +1014,11 @@ impl Transaction {
         let first_grant = items.first().and_then(Item::grant);
         let mut bookings = Vec::new();
         let keep = |item: Item| match item.state {
-            State::Granted { location, .. } if let Some(place) = item.booked => {
+            State::Granted { location, .. } if let Some((place, since)) = item.booked => {
                 let Premise::Allows { increment, .. } = item.want.premise else { unreachable!() };
                 self.held.book(item.row.clone(), increment.clone(), place, location);
-                bookings.push(Booking { row: item.row, increment });
+                self.snapshots.keep_marks_after([since]);
+                bookings.push(Booking { row: item.row, increment, since });
                 None
             }
             State::Granted { location, fetched, .. } => {

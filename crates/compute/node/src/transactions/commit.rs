@@ -15,7 +15,7 @@ use tidepool_base::{
 use tidepool_cache::{Action, Location, Locks, Outcome, Probe, Sight, Ticket};
 use tidepool_protocol::{
     Commit, EngineError, MAX_TRANSACTION_BYTES, Premise, ReadSet, Redefinition, Reply, Request,
-    RowKey, WaitPolicy, Write,
+    RowKey, SchemaPremise, WaitPolicy, Write,
 };
 
 use crate::fresh_rows::FreshRow;
@@ -80,6 +80,8 @@ pub struct Committing {
     pub waived_trees: SmallVec<[TreeId; 2]>,
     reads: Option<ReadSet>,
     is_tentative: bool,
+    /// It held when the last claim came.
+    schema: Option<SchemaPremise>,
     pub redefinition: Redefinition,
     /// Questions from readers, which the timestamp will settle.
     pub probes: Vec<Probe>,
@@ -155,9 +157,6 @@ impl Committing {
 
 impl Transaction {
     pub fn start_commit(&mut self, shard: &mut Services, mut commit: Commit) {
-        let lacks_turn =
-            |it: &Write| matches!(it.claim, Premise::Held) && self.held.lacks_turn(&it.row);
-        assert!(!commit.writes.iter().any(lacks_turn), "a booking is no lock");
         self.phase = Phase::take_from(&mut commit);
         let bytes = commit.writes.iter().map(record_bytes).sum::<usize>();
         // Full stores take that too: a backup needs one more, to cover the last commits.
@@ -199,8 +198,7 @@ impl Transaction {
             && !crate::wal::is_bulk(&commit.writes);
         self.chains.offer_writes(shard, &mut self.tickets, &commit);
         // A tentative commit may go back to being an open transaction, which must have its rows to itself.
-        let is_final =
-            !commit.is_tentative && !self.tables.has_closed_any() && !self.phase.pledges();
+        let is_final = !commit.is_tentative && self.may_pass_rows_on();
         let is_chained = commit.may_pass_on || self.chains.is_following();
         self.handover.begin(shard, self.id, &self.held, &commit, is_final && !is_chained);
         self.abridge(&mut commit);
@@ -233,6 +231,20 @@ impl Transaction {
         }
         let policy = if commit.never_waits { WaitPolicy::Fail } else { WaitPolicy::Wait };
         self.acquire(shard, Purpose::Commit(commit), items, policy);
+    }
+
+    /// Whether others may have its rows before their installs. Not if they must find its definitions too ([`Stage::Announcing`]).
+    fn may_pass_rows_on(&self) -> bool {
+        !self.tables.has_closed_any() && !self.phase.pledges()
+    }
+
+    /// Whether it was let through by definitions that have changed since, and has yet to get its timestamp.
+    pub fn commits_by_old_definitions(&self, shard: &Services) -> bool {
+        let Work::Committing(Committing { stage, schema: Some(premise), .. }) = &self.work else {
+            return false;
+        };
+        matches!(stage, Stage::Following | Stage::Stamping | Stage::Forwarded)
+            && !shard.table_locks.schema_holds(premise)
     }
 
     pub fn has_unlogged_commit(&self) -> bool {
@@ -283,7 +295,7 @@ impl Transaction {
     }
 
     pub fn handle_claimed(&mut self, shard: &mut Services, commit: Commit, claims: Vec<Item>) {
-        let Commit { writes, reads, may_pass_on, is_tentative, redefinition, .. } = commit;
+        let Commit { writes, reads, may_pass_on, is_tentative, schema, redefinition, .. } = commit;
         note_blind_grants(shard, &claims);
         let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
@@ -296,7 +308,6 @@ impl Transaction {
             places.push(Place { location, rows });
             rest = &rest[rows..];
         }
-        assert!(rest.iter().all(|it| it.row.tree == TreeId::EVENTS), "events come last");
         let shares_log = !self.early_stamp.is_asked_for()
             && reads.is_none()
             && self.handover.predecessor().is_none()
@@ -313,6 +324,7 @@ impl Transaction {
             claims,
             reads,
             is_tentative,
+            schema,
             redefinition,
             probes: Vec::new(),
             landing: Vec::new(),
@@ -438,7 +450,7 @@ impl Transaction {
         shard.log.add(committing.timestamp, id, &committing.writes, committing.owners());
         // It can now fail only with its node, which escrow allows for. Nothing that it wrote can
         // be read before the install.
-        self.handover.finish(shard, id, !self.phase.pledges());
+        self.handover.finish(shard, id, self.may_pass_rows_on());
         shard.append_if_full();
     }
 

@@ -188,8 +188,13 @@ impl Transaction {
         let (rank, later) = drawn.map(|it| (it.rank, it.later)).unwrap_or_default();
         shard.metrics.ranked_draws += u64::from(rank.is_some());
         self.ranking.note_draw(rank);
+        self.forget_draw_in_turn(shard);
+        if self.is_rank_heard && planted!(sql_lazy_draw_has_no_rank) {
+            self.ranking.end(shard);
+        }
         self.drawn = DrawnValue::of(call.sequence, dispensed, shard.now);
         let reply = match later.is_empty() {
+            _ if self.is_rank_heard && rank.is_some() => Reply::DispensedInTurn(dispensed),
             true => Reply::Dispensed(dispensed),
             false => Reply::DispensedAhead(dispensed, later),
         };

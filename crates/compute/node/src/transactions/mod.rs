@@ -16,6 +16,7 @@ pub(crate) mod handover;
 pub(crate) mod held;
 pub(crate) mod horizon;
 pub(crate) mod leafwise;
+pub(crate) mod misfits;
 pub(crate) mod open;
 pub(crate) mod overdue;
 pub(crate) mod parting;
@@ -252,6 +253,10 @@ impl Transaction {
             return;
         }
         let Some(request) = self.admit_in_chain(shard, request) else { return };
+        if let Some(misfit) = self.misfit_of(&request) {
+            tracing::error!(transaction = %self.id, misfit, "a request does not fit its transaction");
+            return self.fail(shard, EngineError::Misfit(misfit));
+        }
         match request {
             Request::Snapshot => self.start_snapshot(shard, None),
             Request::Guess => self.start_guess(shard),
@@ -326,7 +331,9 @@ impl Transaction {
                 self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))
             }
             Request::Acquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Wait),
-            Request::TakeTurns { locks, draw } => self.start_turns(shard, locks, draw),
+            Request::TakeTurns { locks, since, draw } => {
+                self.start_turns(shard, locks, since, draw)
+            }
             Request::TryAcquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Fail),
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)

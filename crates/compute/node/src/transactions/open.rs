@@ -35,6 +35,8 @@ pub struct Transactions {
     parked: VecDeque<u64>,
     /// Those whose replies wait for the lease.
     unvouched: BTreeSet<u64>,
+    /// The commits of DDL whose announcements are yet to be answered.
+    announcers: Vec<TransactionId>,
     snapshot_clock: SnapshotClock,
     next_review: Moment,
 }
@@ -47,6 +49,7 @@ impl Transactions {
             last_number: LAST_RESERVED_NUMBER,
             parked: VecDeque::new(),
             unvouched: BTreeSet::new(),
+            announcers: Vec::new(),
             snapshot_clock: SnapshotClock::default(),
             next_review: now,
         }
@@ -394,7 +397,8 @@ impl Transactions {
             }
             TableLockMessage::Announce { closer, redefinition } => {
                 shard.table_locks.redefine(redefinition);
-                shard.send(from, Message::TableLock(TableLockMessage::Opened { closer }));
+                self.announcers.push(TransactionId { node: from, number: closer });
+                self.answer_announcers(shard);
             }
             TableLockMessage::Pledge(closures) => shard.table_locks.pledge(closures),
             TableLockMessage::Pledged(closures) => shard.table_locks.catch_up(closures),
@@ -407,6 +411,18 @@ impl Transactions {
                     _ => closer.stop_awaiting(shard, |it| it == from),
                 });
             }
+        }
+    }
+
+    /// No one can use new definitions until every shard has answered. So a commit that went by the old ones comes before all that do, also
+    /// on a row that they share. Those wait for no lock any more.
+    fn answer_announcers(&mut self, shard: &mut Services) {
+        if self.announcers.is_empty() || self.iter().any(|it| it.commits_by_old_definitions(shard))
+        {
+            return;
+        }
+        for TransactionId { node, number: closer } in self.announcers.drain(..) {
+            shard.send(node, Message::TableLock(TableLockMessage::Opened { closer }));
         }
     }
 
@@ -436,6 +452,7 @@ impl Transactions {
         self.with_each(|it| it.parting.is_owning_up(), |it| it.held.clear());
         self.with_each(|_| true, |it| it.stop_parting(shard));
         shard.table_locks.open_all();
+        self.announcers.clear();
         self.with_each(|_| true, |it| it.enter_era(shard));
     }
 
@@ -503,6 +520,7 @@ impl Transactions {
     /// Sees to it that no request waits without bound, except for a lock.
     pub fn review(&mut self, shard: &mut Services) {
         shard.fresh_rows.send_old(&mut shard.cache, shard.now);
+        self.answer_announcers(shard);
         if shard.now < self.next_review {
             return;
         }

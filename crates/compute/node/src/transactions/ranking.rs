@@ -291,10 +291,9 @@ impl Transaction {
     /// Comes before each request, and says whether that may start.
     pub fn admit_in_rank(&mut self, shard: &mut Services, request: &Request) -> bool {
         match (&mut self.ranking, request) {
-            (Ranking::Sharing(_), Request::Commit(_)) if self.is_rank_heard => {
-                self.ranking.end(shard)
-            }
-            (Ranking::Sharing(_) | Ranking::Ranked { .. }, _) if self.is_rank_heard => {}
+            (Ranking::Sharing(_), Request::Sequence(..)) if self.is_rank_heard => {}
+            (Ranking::Sharing(_), _) if self.is_rank_heard => self.forget_draw_in_turn(shard),
+            (Ranking::Ranked { .. }, _) if self.is_rank_heard => {}
             (Ranking::Lost, _) if self.is_rank_heard => {
                 self.lose_rank(shard);
                 return false;

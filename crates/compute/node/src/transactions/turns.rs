@@ -6,7 +6,7 @@
 //! A transaction with bookings tries any other lock before it waits, and closes them for that wait. Under locks it would have been the only
 //! one past those rows, so the holder in its way may well be waiting for them. The search for deadlocks would take long to find that.
 
-use tidepool_base::{TransactionId, mark, planted};
+use tidepool_base::{Timestamp, TransactionId, mark};
 use tidepool_cache::{Action, Ticket, Turn};
 use tidepool_protocol::{Draw, KeyLock, WaitPolicy};
 
@@ -16,14 +16,17 @@ use crate::transactions::acquire::{Item, Purpose};
 use crate::transactions::ranking::{RankedDraw, Ranking, is_shared, shared_rows};
 
 impl Transaction {
-    pub fn start_turns(&mut self, shard: &mut Services, locks: Vec<KeyLock>, draw: Option<Draw>) {
+    pub fn start_turns(
+        &mut self,
+        shard: &mut Services,
+        locks: Vec<KeyLock>,
+        since: Option<Timestamp>,
+        draw: Option<Draw>,
+    ) {
         if let Some(draw) = draw {
-            assert!(!matches!(self.ranking, Ranking::Ranked { .. }), "it has one rank at most");
             let ranked =
                 RankedDraw { rows: shared_rows(&locks), later: Vec::new(), is_heard: true };
-            if !planted!(sql_lazy_draw_has_no_rank) {
-                (self.ranking, self.is_rank_heard) = (Ranking::Sharing(ranked.clone()), true);
-            }
+            (self.ranking, self.is_rank_heard) = (Ranking::Sharing(ranked.clone()), true);
             if !self.chains.is_involved() {
                 self.early_draw.ask(shard, &mut self.tickets, draw, ranked);
             }
@@ -33,9 +36,19 @@ impl Transaction {
         }
         let turn = if draw.is_some() { Turn::Pass } else { Turn::Take };
         let item = |(row, mode, premise)| {
-            Item::new(row, mode, premise, false).in_turn(turn, draw.is_some())
+            Item::new(row, mode, premise, false)
+                .in_turn(turn, draw.is_some())
+                .only_for_row_of(since)
         };
         self.acquire(shard, Purpose::Lock, locks.into_iter().map(item).collect(), WaitPolicy::Wait);
+    }
+
+    /// For a draw that has not followed its turns at once, or has brought no rank. The next must ask for its turns again.
+    pub fn forget_draw_in_turn(&mut self, shard: &mut Services) {
+        if self.is_rank_heard && matches!(self.ranking, Ranking::Sharing(_)) {
+            (self.ranking, self.is_rank_heard) = (Ranking::None, false);
+            self.early_draw.waste(shard);
+        }
     }
 
     pub fn has_added(&self) -> bool {

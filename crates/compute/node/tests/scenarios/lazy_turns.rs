@@ -2,7 +2,7 @@
 
 use tidepool_base::switches::Planted;
 use tidepool_base::{Change, Edit, Increment, TransactionId};
-use tidepool_protocol::{LockMode, Premise, Reply, Request, Write};
+use tidepool_protocol::{EngineError, LockMode, Premise, Reply, Request, Write};
 
 use crate::cluster::{Cluster, commit, key, put};
 
@@ -14,7 +14,7 @@ fn one_more() -> Increment {
 
 fn share() -> Request {
     let locks = vec![(key(0), LockMode::NoKeyUpdate, Premise::escrow(one_more()))];
-    Request::TakeTurns { locks, draw: None }
+    Request::TakeTurns { locks, since: None, draw: None }
 }
 
 fn book(cluster: &mut Cluster, node: u32) -> TransactionId {
@@ -59,4 +59,18 @@ fn bookings_keep_their_order_through_an_eviction() {
     assert!(keeps_order([2, 3]) && keeps_order([3, 2]));
     let _bug = Planted::new("booking_loses_its_place");
     assert!(!(keeps_order([2, 3]) && keeps_order([3, 2])));
+}
+
+#[test]
+fn a_commit_without_its_turn_or_its_lock_fails_alone() {
+    let mut cluster = Cluster::start(2, |_| {});
+    cluster.commit(1, [put(0, 0)]);
+    for transaction in [book(&mut cluster, 1), cluster.begin(1)] {
+        let added =
+            Write { row: key(0), change: Change::Edit(one_more().edits), claim: Premise::Held };
+        assert!(matches!(cluster.ask(transaction, commit([added])), Err(EngineError::Misfit(_))));
+    }
+    assert_eq!(cluster.scan(1), [0]);
+    cluster.rest();
+    assert!(!cluster.has_locks());
 }

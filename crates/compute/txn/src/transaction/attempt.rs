@@ -165,7 +165,10 @@ impl Transaction {
         // If a predecessor fails meanwhile, the second run is an ordinary one.
         _ = Box::pin(self.keep_awaited_locks()).await;
         let Midway { step, next_savepoint } = {
-            let State { attempt, buffer, failure, awaited, .. } = &mut *self.state();
+            let State { attempt, buffer, failure, awaited, ended, .. } = &mut *self.state();
+            if *ended {
+                return Err(*failure.get_or_insert(EngineError::Cancelled));
+            }
             awaited.ask_again();
             attempt.is_speculating = false;
             let premises = std::mem::take(&mut attempt.premises);

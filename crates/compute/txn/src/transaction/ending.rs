@@ -122,7 +122,10 @@ impl Transaction {
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let may_stay = state.attempt.midway.is_some() || state.attempt.waits.has_assumed();
-        let is_tentative = may_stay && (state.attempt.premises.has_rows() || !missing.is_empty());
+        let relies_on_definitions =
+            state.shares_rows() && state.attempt.premises.schema().is_some();
+        let is_tentative = may_stay
+            && (state.attempt.premises.has_rows() || !missing.is_empty() || relies_on_definitions);
         if state.escrow.has_reserved() && state.attempt.premises.schema().is_some() {
             let State { attempt, buffer, .. } = &mut *state;
             attempt.inheritance.note_reservations(buffer.slots());
@@ -195,6 +198,13 @@ impl Transaction {
         let Shared { engine, id, .. } = &*self.0;
         engine.submit(*id, request);
         _ = poll_fn(|context| engine.poll_reply(*id, context)).await;
+    }
+
+    /// For a step of the commit that has failed, and ends the transaction as [`Self::commit`] would.
+    pub fn rollback_unless_resumed(&self) {
+        if !self.may_resume() {
+            self.rollback();
+        }
     }
 
     /// Ends the transaction now, whatever handles are left. Their calls fail from here on.

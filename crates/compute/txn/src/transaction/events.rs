@@ -18,7 +18,7 @@ use tidepool_base::{Change, Edits, Field, Fields, Guard, Increment, Key, Row, Tr
 
 use super::{Result, Transaction};
 use crate::intent::{Step, WriterId};
-use crate::{LockMode, Premise, RowKey, Write};
+use crate::{EngineError, LockMode, Premise, RowKey, Write};
 
 /// Without its subjects, or many of them would leave room for only one event each.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -30,6 +30,9 @@ const FASTEST_COMPRESSION: i32 = 1;
 /// The feed makes a whole row of each increment, which takes only a few bytes of the log. A wider row is logged, or nothing
 /// would keep its writers to the pace at which the feed can store it.
 const WIDEST_UNLOGGED_BYTES: u32 = 4 << 10;
+
+/// The subject and the body of an event.
+type Description = (Arc<[u8]>, Vec<u8>);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct RecordedEvent<Body = Vec<u8>, Found = Row> {
@@ -69,33 +72,36 @@ impl Transaction {
         buffer.check_size()
     }
 
-    /// [`Self::increment`], with its event. A wide row is locked too, so that the event has it.
+    /// [`Self::increment`], for a row whose changes may have to be recorded. A wide row is locked too, so that the event has it.
     ///
-    /// `body` is given all that the transaction had added to the row before, and all that it has now.
-    pub async fn increment_and_record(
+    /// `describe` is called after any wait for the row, with all that the transaction had added to it before, and all that it
+    /// has now. It returns the subject and the body of the event, if there is to be one.
+    pub async fn increment_and_record<E: From<EngineError>>(
         &self,
         row: &RowKey,
         increment: Increment,
         is_declared: bool,
-        subject: Arc<[u8]>,
-        body: impl FnOnce(Edits, Edits) -> Vec<u8>,
-    ) -> Result<bool> {
+        expects_event: bool,
+        describe: impl AsyncFnOnce(Edits, Edits) -> std::result::Result<Option<Description>, E>,
+    ) -> std::result::Result<bool, E> {
+        // Those who shared the row with it could commit first, and by later definitions.
+        self.expect_commit(false);
         let added = || match self.state().buffer.find(row)?.newest()? {
             (step, Change::Edit(edits)) => Some((*step, edits.clone())),
             _ => None,
         };
         let (earlier, mut if_narrow) = (added().unwrap_or_default().1, increment.clone());
-        if_narrow.guards.push(Guard::NoWiderThan { bytes: WIDEST_UNLOGGED_BYTES });
+        let width = Guard::NoWiderThan { bytes: WIDEST_UNLOGGED_BYTES };
+        if_narrow.guards.extend(expects_event.then_some(width));
         let is_narrow = self.increment(row, if_narrow, is_declared).await?;
         // Deferred reservations overlap, so each would wait for the other's to become a lock.
-        let is_deferred = self.state().escrow.defers(is_declared);
-        if !is_narrow && (is_deferred || !self.increment(row, increment, false).await?) {
+        let may_lock = expects_event && !self.state().escrow.defers(is_declared);
+        if !is_narrow && (!may_lock || !self.increment(row, increment, false).await?) {
             return Ok(false);
         }
-        {
-            let (step, all) = added().expect("the row was just incremented");
-            let (subject, body) = (Some(subject), body(earlier, all));
-            let event = RecordedEvent { step, subject, body, incremented: None };
+        let (step, all) = added().expect("the row was just incremented");
+        if let Some((subject, body)) = describe(earlier, all).await? {
+            let event = RecordedEvent { step, subject: Some(subject), body, incremented: None };
             self.usable_state()?.buffer.events.keep_waiting(row, event);
         }
         if !is_narrow {

@@ -12,6 +12,7 @@
 //! attempt fails and runs again without premises. So a case that no one has thought of is slow, and not wrong.
 
 use std::cell::{Cell, RefCell};
+use std::pin::Pin;
 use std::rc::{Rc, Weak};
 
 use tidepool_base::{mark, planted};
@@ -76,13 +77,34 @@ pub struct Gate {
     pub(super) booking_doubt: Doubt,
     /// The last that it has admitted.
     transaction: RefCell<Weak<Shared>>,
-    reliance: Option<Box<dyn Fn() -> Reliance>>,
+    definitions: Option<Box<dyn Definitions>>,
+}
+
+/// A connection's catalog.
+pub trait Definitions {
+    /// What it has been asked, and will be.
+    fn reliance(&self) -> Reliance;
+
+    fn mark(&self) -> DefinitionsMark;
+
+    /// Whether all that it has been asked since the mark would get the same answer now. Unlike a [`SchemaPremise`], this outlasts a recovery.
+    fn still_hold(&self, mark: DefinitionsMark) -> Pin<Box<dyn Future<Output = bool>>>;
+}
+
+/// Only the catalog knows what these numbers mean.
+#[derive(Clone, Copy, Default)]
+pub struct DefinitionsMark {
+    pub edition: u64,
+    pub stamp: u64,
 }
 
 impl Gate {
-    /// `reliance` says what the connection's present catalog has been asked, and will be.
-    pub fn new(reliance: impl Fn() -> Reliance + 'static) -> Gate {
-        Gate { reliance: Some(Box::new(reliance)), ..Gate::default() }
+    pub fn new(definitions: impl Definitions + 'static) -> Gate {
+        Gate { definitions: Some(Box::new(definitions)), ..Gate::default() }
+    }
+
+    pub(super) fn definitions(&self) -> Option<&dyn Definitions> {
+        self.definitions.as_deref()
     }
 
     pub fn admit(self: &Rc<Gate>, transaction: &Transaction) {
@@ -125,7 +147,23 @@ impl Transaction {
     #[inline]
     pub async fn observe(&self, source: Source) -> Result<()> {
         self.settle_for(source).await?;
-        if source.needs_turns() { self.have_turns().await } else { Ok(()) }
+        if source.needs_turns() {
+            self.have_turns().await?;
+        }
+        // Whoever has handed it a row has read the clock for the last time, but only a request waits for that one's
+        // commit. Any will do, and this one is due anyway.
+        if matches!(source, Source::Outside | Source::Anything)
+            && self.state().attempt.waits.may_have_predecessor()
+        {
+            Box::pin(self.request(Request::DiscardDraw)).await?;
+        }
+        Ok(())
+    }
+
+    /// For a transaction that shares rows until its commit, which is next. That is refused if the definitions change first.
+    pub fn rely_on_definitions_until_commit(&self) {
+        let state = &mut *self.state();
+        self.rely_on_definitions(&mut state.attempt);
     }
 
     /// Verifies all premises, and makes no more in this attempt. SQL learns nothing by that.
@@ -235,6 +273,7 @@ impl Transaction {
         match source {
             Source::Client => Prerequisite::None,
             Source::Definitions => {
+                state.turns.note_use_of_definitions();
                 if attempt.is_unverified() {
                     self.rely_on_definitions(&mut state.attempt);
                 }
@@ -259,8 +298,8 @@ impl Transaction {
     }
 
     fn rely_on_definitions<'a>(&self, attempt: &'a mut Attempt) -> &'a mut Reliance {
-        let ask = attempt.gate.as_ref().and_then(|gate| gate.reliance.as_ref());
-        let reliance = ask.map(|ask| ask()).unwrap_or_default();
+        let definitions = attempt.gate.as_ref().and_then(|gate| gate.definitions());
+        let reliance = definitions.map(Definitions::reliance).unwrap_or_default();
         attempt.premises.rely_on(&reliance, || SchemaPremise {
             version: self.0.engine.schema_version(),
             reliance: reliance.clone(),

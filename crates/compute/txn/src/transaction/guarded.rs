@@ -18,6 +18,8 @@ impl View {
         let transaction = self.transaction();
         let may_assume = Shortcut::GuardedInserts.is_on()
             && self.is_private()
+            // It might not write the key, and then nothing would keep the answer true until its turn.
+            && !transaction.state().turns.are_lacking()
             && transaction.will_assume_free(row)
             && !transaction.has_awaited_in(row.tree);
         if may_assume {

@@ -140,7 +140,7 @@ impl Transaction {
         }
     }
 
-    async fn is_marked_after(&self, row: &RowKey, since: Timestamp) -> Result<bool> {
+    pub(super) async fn is_marked_after(&self, row: &RowKey, since: Timestamp) -> Result<bool> {
         Ok(self.last_written(marks_of(row).into()).await?.into_iter().any(|at| at > since))
     }
 }

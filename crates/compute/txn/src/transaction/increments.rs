@@ -90,6 +90,11 @@ impl Transaction {
         self.state().may_escrow()
     }
 
+    /// Whether others may write a row that it has added to, and commit first.
+    pub fn shares_rows(&self) -> bool {
+        self.state().shares_rows()
+    }
+
     /// Adds to a row without locking or reading it, if the transaction may. If this returns true
     /// the statement has updated one row. If false nothing was done: use an ordinary lock.
     /// `is_declared` says that the statement's table has `increments = deferred`.
@@ -175,6 +180,10 @@ impl Transaction {
 }
 
 impl State {
+    pub(super) fn shares_rows(&self) -> bool {
+        self.escrow.has_deferred() || self.turns.are_lacking()
+    }
+
     pub(super) fn may_escrow(&self) -> bool {
         self.escrow.setting != Increments::Locked
             && !self.has_spilled

@@ -132,6 +132,6 @@ impl Transaction {
                 }
             }
         }
-        self.give_up(weakened, unlocked).await
+        self.retract(weakened, unlocked).await
     }
 }

@@ -59,7 +59,7 @@ pub use doubt::Doubt;
 pub use draws::DrawingHabit;
 pub use events::{EventBlock, RecordedEvent};
 pub use foresight::{Foresight, Reading, Turn};
-pub use gate::{Gate, Source, Verified};
+pub use gate::{Definitions, DefinitionsMark, Gate, Source, Verified};
 pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
 use increments::Escrow;

@@ -74,7 +74,7 @@ impl Transaction {
     }
 
     fn outruns_turns(&self, request: &Request) -> bool {
-        self.state().turns.are_needed_for(request)
+        self.state().needs_turns_for(request)
     }
 
     fn outruns_guess(&self, request: &Request) -> bool {
@@ -168,7 +168,7 @@ impl Transaction {
 
     fn take_in(&self, reply: Result<Reply>, may_wait: bool) -> Result<Reply> {
         let interrupt = &self.0.interrupt;
-        let reply = reply.map(|reply| self.state().turns.note_reply(reply));
+        let reply = reply.map(|reply| self.state().note_turns_in(reply));
         if may_wait {
             interrupt.toggle_lock_wait();
             self.after_possible_wait(reply.as_ref().ok());
@@ -190,7 +190,8 @@ impl Transaction {
             EngineError::Recovery
             | EngineError::NotServing(_)
             | EngineError::Cascade
-            | EngineError::LostTurn => self.fail(error),
+            | EngineError::LostTurn
+            | EngineError::Misfit(_) => self.fail(error),
             _ => error,
         })
     }

@@ -175,7 +175,7 @@ impl Transaction {
                 }
             }
         }
-        self.give_up(weakened.into_iter().collect(), unlocked).await
+        self.retract(weakened.into_iter().collect(), unlocked).await
     }
 
     pub(super) async fn give_up(

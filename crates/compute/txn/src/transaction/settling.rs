@@ -204,8 +204,10 @@ impl State {
         let shares = matches!(sequel, Sequel::RankedDraw | Sequel::Rollback);
         let follows = self.may_follow() && sequel != Sequel::Unknown && !shares;
         let reserves = sequel != Sequel::Read && !follows;
-        let may_book =
-            sequel == Sequel::Unknown && self.attempt.premises.has_increments() && self.may_book();
+        let may_book = sequel == Sequel::Unknown
+            && self.attempt.premises.has_increments()
+            && (self.attempt.premises.rows().len() == 1 || self.keeps_locks_until_turns())
+            && self.may_book();
         let mut is_first = true;
         let wanted = if let Sequel::Lock(wanted) = sequel { wanted } else { SmallVec::new() };
         let is_successor = follows

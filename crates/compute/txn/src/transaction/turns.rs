@@ -3,8 +3,9 @@
 //! A booking is a premise that the client has heard of. If it holds when the turn is taken, the transaction is as one that ran
 //! the increment at that moment. If not, it fails with [`EngineError::LostTurn`].
 //!
-//! **Invariant.** A transaction that lacks a turn has learnt nothing since that increment, except what its own locks keep true: that
-//! a key is free, or a parent there. It takes all its turns together, in the order of their statements.
+//! **Invariant.** A transaction that lacks a turn has learnt nothing since that increment, except what its own locks keep true until
+//! then: that a key is free, or a parent there. It has also used definitions, so those must be the same at its turn, as its rows must be.
+//! It takes all its turns together, in the order of their statements.
 //!
 //! | Before it | It needs each row |
 //! |---|---|
@@ -19,10 +20,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{Edit, Increment, TreeId, mark, planted};
+use tidepool_base::{Edit, Increment, Timestamp, TreeId, mark, planted};
 
 use super::buffer::Buffer;
 use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
+use super::gate::DefinitionsMark;
 use super::{Result, State, Transaction};
 use crate::{
     Booking, Draw, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey,
@@ -96,8 +98,14 @@ pub(super) struct Turns {
     /// The rows that it does not have to itself, in the order of their statements.
     booked: Vec<(Booking, Share)>,
     has_ever_booked: bool,
-    /// It has drawn under rows that it shares.
+    /// As its engine has said, with [`Reply::DispensedInTurn`].
     has_rank: bool,
+    /// As they were at the first of those bookings.
+    definitions: Option<DefinitionsMark>,
+    /// Whether it has gone by any since.
+    has_used_definitions: bool,
+    /// It is giving up locks whose answers it has not relied on.
+    is_retracting: bool,
     /// It has needed them where it could not wait, so its second run takes them first.
     are_overdue: bool,
     habit: Option<Rc<DrawingHabit>>,
@@ -116,14 +124,8 @@ impl Turns {
         self.has_ever_booked
     }
 
-    /// Takes the bookings out of a reply.
-    #[inline]
-    pub fn note_reply(&mut self, reply: Reply) -> Reply {
-        let Reply::Booked(rows, bookings) = reply else { return reply };
-        mark!(increment_is_booked);
-        self.has_ever_booked = true;
-        self.booked.extend(bookings.into_iter().map(|it| (it, Share::None)));
-        Reply::Locked(rows)
+    pub fn note_use_of_definitions(&mut self) {
+        self.has_used_definitions = true;
     }
 
     /// The premise of a lazy increment. To have its turn at once, it must not be ahead of an earlier one.
@@ -166,17 +168,14 @@ impl Turns {
         self.are_lacking()
     }
 
-    #[inline]
-    pub fn are_needed_for(&mut self, request: &Request) -> bool {
-        (self.are_lacking() || self.watched.is_some())
-            && !may_go_without_turns(request)
-            && self.note_need()
-    }
-
     /// For a draw that has brought values.
     pub fn note_drawn(&mut self, sequence: TreeId, has_increments: bool) {
-        self.has_rank |= self.has(Share::ForDraw);
         self.watched = has_increments.then_some(sequence);
+    }
+
+    /// The earliest [`Booking::since`] of the rows that it has no share of.
+    fn since(&self) -> Option<Timestamp> {
+        self.booked.iter().filter(|it| it.1 == Share::None).map(|it| it.0.since).min()
     }
 
     fn reservations(&self, is_exclusive: bool) -> Vec<KeyLock> {
@@ -191,44 +190,82 @@ impl Turns {
     }
 }
 
-fn may_go_without_turns(request: &Request) -> bool {
-    match request {
-        // If a premise is refused, its statement runs again and looks at the row.
-        Request::Acquire(needs) | Request::TryAcquire(needs) => {
-            needs.iter().all(|(.., premise)| {
-                matches!(
-                    premise,
-                    Premise::Lazy { .. }
-                        | Premise::Allows { is_exclusive: false, .. }
-                        | Premise::FetchUnlessTaken
-                        | Premise::Late
-                        | Premise::Present
-                )
-            })
-        }
-        Request::Reserve { is_exclusive, .. } => !is_exclusive,
-        // An insert that meets a row asks again with its turns.
-        Request::Lock { wait, .. } => *wait == WaitPolicy::UnlessTaken,
-        // These have taken what they need.
-        Request::TakeTurns { .. } | Request::Sequence(..) | Request::Commit(_) => true,
-        // Their answers are only hints.
-        Request::Glance(_) | Request::Glimpse(_) => true,
-        // These tell it nothing.
-        Request::TableLock { mode: TableLockMode::Shared, .. }
-        | Request::Leave(_)
-        | Request::Unlock(_)
-        | Request::Weaken(_)
-        | Request::KeepMarks(_)
-        | Request::LeaveChains
-        | Request::Unfollow
-        | Request::Accompany(_)
-        | Request::DrawEarly(_)
-        | Request::DiscardDraw => true,
-        _ => planted!(sql_read_takes_no_turn),
-    }
-}
-
 impl State {
+    #[inline]
+    pub(super) fn needs_turns_for(&mut self, request: &Request) -> bool {
+        (self.turns.are_lacking() || self.turns.watched.is_some())
+            && !self.may_go_without_turns(request)
+            && self.turns.note_need()
+    }
+
+    /// Whether a lock that it took now would last until its turns. A rollback to a savepoint can't wait for those, and its
+    /// client would keep the answer.
+    pub(super) fn keeps_locks_until_turns(&self) -> bool {
+        self.savepoints.is_empty()
+    }
+
+    fn may_go_without_turns(&self, request: &Request) -> bool {
+        match request {
+            // The lock keeps each of these answers true. If one is refused, its statement looks at the row, with its turns.
+            Request::Acquire(needs) | Request::TryAcquire(needs) => {
+                self.keeps_locks_until_turns()
+                    && needs.iter().all(|(.., premise)| {
+                        matches!(
+                            premise,
+                            Premise::Lazy { .. }
+                                | Premise::Allows { is_exclusive: false, .. }
+                                | Premise::FetchUnlessTaken
+                                | Premise::Late
+                                | Premise::Present
+                        )
+                    })
+            }
+            Request::Reserve { is_exclusive: false, .. }
+            | Request::Lock { wait: WaitPolicy::UnlessTaken, .. } => self.keeps_locks_until_turns(),
+            // Any other lock that goes has told it something.
+            Request::Unlock(_) | Request::Weaken(_) => self.turns.is_retracting,
+            // Their callers have taken what they need.
+            Request::TakeTurns { .. } | Request::Sequence(..) | Request::Commit(_) => true,
+            // What it makes of these hints becomes a guard of an increment, which is judged at its turn.
+            Request::Glance(_) | Request::Glimpse(_) => true,
+            // The definitions are compared at its turn.
+            Request::TableLock { mode: TableLockMode::Shared, .. } => true,
+            // These have no answer.
+            Request::Leave(_)
+            | Request::KeepMarks(_)
+            | Request::LeaveChains
+            | Request::Unfollow
+            | Request::Accompany(_)
+            | Request::DrawEarly(_)
+            | Request::DiscardDraw => true,
+            _ => planted!(sql_read_takes_no_turn),
+        }
+    }
+
+    /// Takes what concerns its turns out of a reply.
+    #[inline]
+    pub(super) fn note_turns_in(&mut self, reply: Reply) -> Reply {
+        let State { turns, attempt, .. } = self;
+        match reply {
+            Reply::Booked(rows, bookings) => {
+                mark!(increment_is_booked);
+                if !turns.are_lacking() {
+                    turns.definitions =
+                        attempt.gate.as_ref().and_then(|it| Some(it.definitions()?.mark()));
+                    turns.has_used_definitions = attempt.premises.schema().is_some();
+                }
+                turns.has_ever_booked = true;
+                turns.booked.extend(bookings.into_iter().map(|it| (it, Share::None)));
+                Reply::Locked(rows)
+            }
+            Reply::DispensedInTurn(dispensed) => {
+                turns.has_rank = true;
+                Reply::Dispensed(dispensed)
+            }
+            other => other,
+        }
+    }
+
     /// Whether an increment that the client is about to hear of may be only booked.
     pub(super) fn may_book(&self) -> bool {
         self.escrow.is_lazy()
@@ -276,19 +313,53 @@ impl Transaction {
         if self.state().turns.note_need() { Box::pin(self.take_turns(&[])).await } else { Ok(()) }
     }
 
+    /// For an error that its client is about to hear of. That may have come of definitions which a holder of its rows changes.
+    pub async fn take_turns_for_error(&self) -> Result<()> {
+        if self.failure().is_some() || !self.state().turns.are_lacking() {
+            return Ok(());
+        }
+        self.state().turns.note_use_of_definitions();
+        self.take_turns(&[]).await
+    }
+
     /// Gets all its rows to itself. Those of them that are among `read` are locked and fetched.
     pub(super) async fn take_turns(&self, read: &[RowKey]) -> Result<()> {
         let mut locks = self.state().turns.reservations(true);
-        locks.iter_mut().filter(|it| read.contains(&it.0)).for_each(|it| it.2 = Premise::Fetch);
-        let answers = self.ask_for_turns(locks, None).await?;
+        locks.iter_mut().filter(|it| read.contains(&it.0)).for_each(|it| it.2 = Premise::Incumbent);
+        let since = self.state().turns.since();
+        // An owner also refuses if it can't tell that the row has stayed. The marks can, once the row is held.
+        let (answers, are_in_doubt) = match self.ask_for_turns(locks.clone(), since, None).await? {
+            Some(answers) => (answers, false),
+            None => {
+                mark!(booking_is_broken);
+                let answers = self.ask_for_turns(locks, None, None).await?;
+                (answers.ok_or_else(|| self.fail(EngineError::LostTurn))?, true)
+            }
+        };
         mark!(turns_are_taken);
         let booked = std::mem::take(&mut self.state().turns.booked);
         for ((booking, _), locked) in booked.iter().zip(answers) {
-            if locked.is_some_and(|locked| !self.state().record_turn(booking, locked)) {
+            let Booking { row, since, .. } = booking;
+            self.state().awaited.forget(row);
+            if locked.is_some_and(|locked| !self.state().record_turn(booking, locked))
+                || are_in_doubt && Box::pin(self.is_marked_after(row, *since)).await != Ok(false)
+            {
                 return Err(self.fail(EngineError::LostTurn));
             }
         }
         Ok(())
+    }
+
+    /// [`Self::give_up`], for locks whose answers it has not relied on, or has had its turns for.
+    pub(super) async fn retract(
+        &self,
+        weakened: Vec<(RowKey, LockMode)>,
+        unlocked: Vec<RowKey>,
+    ) -> Result<()> {
+        self.state().turns.is_retracting = true;
+        let outcome = self.give_up(weakened, unlocked).await;
+        self.state().turns.is_retracting = false;
+        outcome
     }
 
     /// [`Request::Lock`], for a transaction that lacks turns. There is no reply if those have brought all the rows.
@@ -307,7 +378,7 @@ impl Transaction {
             }
             // Whoever has the turn may be about to delete the duplicate.
             mark!(duplicate_takes_turns);
-            self.give_up(Vec::new(), rows.clone()).await?;
+            self.retract(Vec::new(), rows.clone()).await?;
         }
         let is_booked = |row: &RowKey| self.state().turns.booked.iter().any(|it| it.0.row == *row);
         let are_all_booked = rows.iter().all(is_booked);
@@ -336,57 +407,74 @@ impl Transaction {
     }
 
     async fn take_turns_to_draw(&self, draw: Draw) -> Result<bool> {
-        let (may_share, has_shared, has_unshared) = {
-            let turns = &self.state().turns;
-            let is_trusted =
-                turns.habit.as_ref().is_some_and(|it| it.turns.add_trust(draw.sequence, 0));
-            let may_share = is_trusted && !turns.has_rank && !turns.has(Share::ForCommit);
-            (may_share, turns.has(Share::ForDraw), turns.has(Share::None))
+        let may_share = {
+            let state = self.state();
+            let turns = &state.turns;
+            turns.habit.as_ref().is_some_and(|it| it.turns.add_trust(draw.sequence, 0))
+                && state.keeps_locks_until_turns()
+                && !turns.has_rank
+                && !turns.has(Share::ForCommit)
+                // It has shares already if its last draw found the dispenser empty.
+                && !(turns.has(Share::ForDraw) && turns.has(Share::None))
         };
-        if !may_share || has_shared && has_unshared {
+        if !may_share {
             return self.take_turns(&[]).await.map(|()| false);
-        } else if has_shared {
-            // Its last draw found the dispenser empty.
-            return Ok(true);
         }
-        let locks = self.state().turns.reservations(false);
-        self.ask_for_turns(locks, Some(draw)).await?;
-        mark!(lazy_draw_is_ranked);
-        self.state().turns.booked.iter_mut().for_each(|(_, share)| *share = Share::ForDraw);
-        Ok(true)
+        self.share_turns(Share::ForDraw, Some(draw)).await?;
+        let is_ranked = self.state().turns.are_lacking();
+        mark!(lazy_draw_is_ranked, is_ranked);
+        Ok(is_ranked)
     }
 
     #[inline]
     pub(super) async fn have_turns_to_commit(&self) -> Result<()> {
         self.state().turns.end_watch(1);
-        if self.state().turns.are_lacking() { Box::pin(self.share_turns()).await } else { Ok(()) }
-    }
-
-    async fn share_turns(&self) -> Result<()> {
+        if !self.state().turns.are_lacking() {
+            return Ok(());
+        }
         // With no rank it could commit an earlier draw's value past those who share its rows.
         if self.state().turns.has(Share::ForDraw) && !self.state().turns.has_rank {
+            return Box::pin(self.take_turns(&[])).await;
+        }
+        Box::pin(self.share_turns(Share::ForCommit, None)).await
+    }
+
+    /// If that is refused, it takes them for itself.
+    async fn share_turns(&self, share: Share, draw: Option<Draw>) -> Result<()> {
+        let (locks, since) = {
+            let turns = &self.state().turns;
+            (turns.reservations(false), turns.since())
+        };
+        if self.ask_for_turns(locks, since, draw).await?.is_none() {
             return self.take_turns(&[]).await;
         }
-        let locks = self.state().turns.reservations(false);
-        self.ask_for_turns(locks, None).await?;
-        for (_, share) in self.state().turns.booked.iter_mut().filter(|it| it.1 == Share::None) {
-            *share = Share::ForCommit;
-        }
+        let booked = &mut self.state().turns.booked;
+        booked.iter_mut().filter(|it| it.1 == Share::None).for_each(|it| it.1 = share);
         Ok(())
     }
 
+    /// `None` if they are refused.
     async fn ask_for_turns(
         &self,
         locks: Vec<KeyLock>,
+        since: Option<Timestamp>,
         draw: Option<Draw>,
-    ) -> Result<Vec<Option<LockedRow>>> {
-        match self.request_raw(Request::TakeTurns { locks, draw }).await? {
-            Reply::Locked(answers) => Ok(answers),
-            Reply::Refused | Reply::Unranked => {
-                mark!(booking_is_broken);
-                Err(self.fail(EngineError::LostTurn))
-            }
+    ) -> Result<Option<Vec<Option<LockedRow>>>> {
+        let answers = match self.request_raw(Request::TakeTurns { locks, since, draw }).await? {
+            Reply::Locked(answers) => answers,
+            Reply::Refused | Reply::Unranked => return Ok(None),
             reply => unreachable!("{reply:?} to turns"),
+        };
+        let comparison = {
+            let State { turns, attempt, .. } = &*self.state();
+            let mark = turns.definitions.filter(|_| turns.has_used_definitions);
+            mark.and_then(|mark| Some(attempt.gate.as_ref()?.definitions()?.still_hold(mark)))
+        };
+        if let Some(still_hold) = comparison
+            && !still_hold.await
+        {
+            return Err(self.fail(EngineError::LostTurn));
         }
+        Ok(Some(answers))
     }
 }

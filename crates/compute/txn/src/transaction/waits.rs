@@ -46,17 +46,29 @@ pub(super) struct Waits {
     /// Of the request that is under way.
     joins_crowd: bool,
     is_conditional: bool,
+    /// Its last request was for increments, so an earlier holder of their rows may have yet to commit.
+    may_have_predecessor: bool,
     schema_version: SchemaVersion,
 }
 
 impl Waits {
     pub fn start_afresh(&mut self) {
-        *self = Waits { queued_locks: self.queued_locks, ..Waits::default() };
+        let Waits { queued_locks, may_have_predecessor, .. } = *self;
+        *self = Waits { queued_locks, may_have_predecessor, ..Waits::default() };
+    }
+
+    pub fn may_have_predecessor(&self) -> bool {
+        self.may_have_predecessor
     }
 
     /// A request that is not listed here may tell it something that no lock of its own keeps true.
     #[inline]
     pub fn note_request(&mut self, request: &Request) {
+        let adds = |it: &KeyLock| matches!(it.2, Premise::Allows { .. } | Premise::Lazy { .. });
+        self.may_have_predecessor = match request {
+            Request::Acquire(locks) | Request::TryAcquire(locks) => locks.iter().any(adds),
+            other => matches!(other, Request::Reserve { .. } | Request::TakeTurns { .. }),
+        };
         self.has_asked |= !matches!(
             request,
             Request::TableLock { .. } | Request::DrawEarly(_) | Request::Rank { .. }
@@ -197,7 +209,7 @@ impl Transaction {
 
     /// Comes before a second run. If that is for a premise from after a wait, this gives up only the later locks.
     pub(super) async fn keep_awaited_locks(&self) -> Result<()> {
-        let has_assumed = self.has_assumed_after_wait();
+        let has_assumed = self.has_assumed_after_wait() && !self.state().ended;
         let step = {
             let State { attempt, buffer, failure, .. } = &mut *self.state();
             let may_keep = has_assumed && !attempt.premises.keeps_locks();

@@ -2,17 +2,22 @@
 //!
 //! **Invariant.** A writer enters its database's [`feed_lock`] before it looks whether there is a slot. A new slot raises the
 //! schema version, and then outwaits that lock. So no slot begins before the commit of a transaction that has left an event out.
+//!
+//! **Invariant.** A row's writers go by publications in the order of their commits, or the feed would show one and skip the next. A change of
+//! publications waits for no writer. So a writer asks once it has the row, and if it only assumes or shares that, the answer is a premise.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tidepool_base::{Edits, Increment, Row};
-use tidepool_txn::{RowKey, SchemaVersion, TableLock, Transaction};
-use tidepool_types::{Result, Value};
+use tidepool_base::{Edits, Increment, Row, TransactionId};
+use tidepool_txn::{RowKey, SchemaVersion, Source, TableLock, Transaction};
+use tidepool_types::{Result, Value, bail};
 
 use super::{FEED_ANNOUNCEMENT, FeedRelation, FeedState, Scope, Truncation, begin_recording};
-use crate::{CatalogCache, CatalogSession, Errand, ObjectId, ReplicaIdentity, Table, stored};
+use crate::{
+    Catalog, CatalogCache, CatalogSession, Errand, ObjectId, ReplicaIdentity, Table, stored,
+};
 
 pub fn feed_lock(database: ObjectId) -> TableLock {
     TableLock { id: 1 << 32 | u64::from(database.0), ..FEED_ANNOUNCEMENT }
@@ -59,6 +64,15 @@ pub struct Followed {
 }
 
 impl Followed {
+    fn of(table: &Table, scope: Scope, catalog: &Catalog) -> Option<Followed> {
+        let table = catalog.table(table.id).map_or(table, |newest| newest);
+        let is_full = table.annotations.replica_identity == ReplicaIdentity::Full;
+        scope.has(catalog, table).then(|| Followed {
+            description: FeedRelation::describe(catalog, table).into(),
+            identity: (!is_full).then(|| table.identity_columns().unwrap_or_default()),
+        })
+    }
+
     /// Comes right after the write.
     pub fn record(
         &self,
@@ -83,22 +97,6 @@ impl Followed {
         Ok(transaction.record(Some(self.description.clone()), stored::encode(event))?)
     }
 
-    /// [`Transaction::increment`], with its event.
-    pub async fn increment(
-        &self,
-        transaction: &Transaction,
-        at: &RowKey,
-        increment: Increment,
-        is_declared: bool,
-    ) -> Result<bool> {
-        let body = |earlier, edits| {
-            let old = self.identity.is_none().then_some(earlier);
-            stored::encode(&FeedEvent::Increment { at: at.clone(), old, new: edits })
-        };
-        let subject = self.description.clone();
-        Ok(transaction.increment_and_record(at, increment, is_declared, subject, body).await?)
-    }
-
     fn identity_of(&self, table: &Table, row: &[Value]) -> Result<Row> {
         let Some(columns) = &self.identity else { return table.encode_row(row) };
         let mut values = vec![Value::Null; row.len()];
@@ -117,6 +115,8 @@ pub(crate) struct Following {
     tables: FollowedTables,
     /// A worker can't see its leader's DDL, so it has been told.
     is_lent: bool,
+    /// The tables in which a transaction has added to a row, each with the committed catalog of the first time.
+    incremented: Vec<(TransactionId, Arc<Table>, Arc<Catalog>)>,
 }
 
 impl CatalogSession {
@@ -143,9 +143,81 @@ impl CatalogSession {
             return Ok(self.following.borrow().tables.get(&table.id).cloned().flatten());
         }
         match self.feed_scope(transaction).await? {
-            Some(scope) => Box::pin(self.followed_in(scope, table)).await,
+            Some(scope) => {
+                transaction.observe_now(Source::Definitions);
+                Box::pin(self.followed_in(scope, table)).await
+            }
             None => Ok(None),
         }
+    }
+
+    /// [`Transaction::increment`], with its event if the table is followed.
+    #[inline]
+    pub async fn increment(
+        &self,
+        transaction: &Transaction,
+        table: &Arc<Table>,
+        at: &RowKey,
+        increment: Increment,
+        is_declared: bool,
+    ) -> Result<bool> {
+        let may_be_followed = table.may_be_published()
+            && (self.following.borrow().is_lent || self.feed_scope(transaction).await?.is_some());
+        if !may_be_followed {
+            return Ok(transaction.increment(at, increment, is_declared).await?);
+        }
+        let expects_event = self.followed(transaction, table).await?.is_some();
+        let describe = async |earlier, edits| {
+            let followed = self.followed(transaction, table).await?;
+            self.note_increment(transaction, table);
+            Ok(followed.map(|followed| {
+                let old = followed.identity.is_none().then_some(earlier);
+                let event = FeedEvent::Increment { at: at.clone(), old, new: edits };
+                (followed.description.clone(), stored::encode(&event))
+            }))
+        };
+        Box::pin(transaction.increment_and_record(
+            at,
+            increment,
+            is_declared,
+            expects_event,
+            describe,
+        ))
+        .await
+    }
+
+    fn note_increment(&self, transaction: &Transaction, table: &Arc<Table>) {
+        let incremented = &mut self.following.borrow_mut().incremented;
+        incremented.retain(|(writer, ..)| *writer == transaction.id());
+        if incremented.iter().all(|(_, known, _)| known.id != table.id) {
+            incremented.push((transaction.id(), table.clone(), self.cache.last_seen()));
+        }
+    }
+
+    /// For a transaction that is about to commit. Its deferred and lazy increments take their turns only now.
+    #[inline]
+    pub(crate) async fn confirm_shared_increments(&self, transaction: &Transaction) -> Result<()> {
+        let is_own = |it: &(TransactionId, _, _)| it.0 == transaction.id();
+        if !transaction.shares_rows()
+            || !self.following.borrow().incremented.first().is_some_and(is_own)
+        {
+            return Ok(());
+        }
+        let Some(scope) = Box::pin(self.feed_scope(transaction)).await? else { return Ok(()) };
+        transaction.rely_on_definitions_until_commit();
+        let now = Box::pin(self.cache.current()).await?;
+        for (_, table, then) in &self.following.borrow().incremented {
+            if !Arc::ptr_eq(then, &now)
+                && Followed::of(table, scope, then) != Followed::of(table, scope, &now)
+            {
+                bail!(
+                    SERIALIZATION_FAILURE,
+                    "could not serialize access because the publications of \"{}\" have changed since an increment",
+                    table.name
+                );
+            }
+        }
+        Ok(())
     }
 
     async fn followed_in(&self, scope: Scope, table: &Table) -> Result<Option<Arc<Followed>>> {
@@ -154,16 +226,7 @@ impl CatalogSession {
         if basis.replace((catalog.edition(), scope)) != *basis {
             tables.clear();
         }
-        let describe = || {
-            let table = catalog.table(table.id).map_or(table, |newest| newest);
-            let is_full = table.annotations.replica_identity == ReplicaIdentity::Full;
-            scope.has(&catalog, table).then(|| {
-                Arc::new(Followed {
-                    description: FeedRelation::describe(&catalog, table).into(),
-                    identity: (!is_full).then(|| table.identity_columns().unwrap_or_default()),
-                })
-            })
-        };
+        let describe = || Followed::of(table, scope, &catalog).map(Arc::new);
         Ok(tables.entry(table.id).or_insert_with(describe).clone())
     }
 
@@ -183,7 +246,7 @@ impl CatalogSession {
 
     /// For a worker, with what [`Self::followed_among`] has told its leader.
     pub fn follow_as_told(&self, tables: FollowedTables) {
-        self.following.replace(Following { basis: None, tables, is_lent: true });
+        self.following.replace(Following { tables, is_lent: true, ..Following::default() });
     }
 
     pub async fn record_truncation(

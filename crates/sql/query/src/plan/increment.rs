@@ -243,7 +243,7 @@ impl IncrementPlan {
         Some(increment)
     }
 
-    /// [`tidepool_txn::Transaction::increment`], with its event if the table is followed.
+    /// [`tidepool_catalog::CatalogSession::increment`], which also counts it.
     pub async fn make(
         host: &dyn Host,
         table: &Arc<Table>,
@@ -251,11 +251,8 @@ impl IncrementPlan {
         increment: Increment,
         is_deferred: bool,
     ) -> Result<bool> {
-        let transaction = host.transaction();
-        let is_made = match host.catalog_session().followed(transaction, table).await? {
-            Some(it) => Box::pin(it.increment(transaction, at, increment, is_deferred)).await?,
-            None => transaction.increment(at, increment, is_deferred).await?,
-        };
+        let (session, transaction) = (host.catalog_session(), host.transaction());
+        let is_made = session.increment(transaction, table, at, increment, is_deferred).await?;
         mark!(statement_increments, is_made);
         if is_made {
             tidepool_catalog::usage::count_write(table, crate::Event::Update);

@@ -11,6 +11,7 @@ mod messages;
 mod slots;
 mod subscriber;
 mod upgrade;
+mod waiters;
 
 use tidepool_testbed::{Cluster, PASSWORD, RawClient};
 

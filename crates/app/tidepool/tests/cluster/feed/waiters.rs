@@ -1,0 +1,77 @@
+//! Once the feed has shown a change of a row, it shows every later one, whenever their writers began.
+
+use tidepool_testbed::{Cluster, RawClient};
+
+use crate::ddl_beside_queues::{connect, queue};
+use crate::snapshots::{run, value};
+
+const ADD: &str = "UPDATE fees SET total = total + 1 WHERE id = 1";
+const PUBLISH: &str = "ALTER PUBLICATION p ADD TABLE fees";
+
+fn start() -> (Cluster, [RawClient; 3]) {
+    let cluster = crate::start("--nodes 2");
+    let mut clients = [0, 1, 0].map(|node| connect(&cluster, node));
+    let schema = "CREATE TABLE fees (id int PRIMARY KEY, total int); CREATE PUBLICATION p";
+    run(&mut clients[0], schema);
+    run(&mut clients[0], "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+    (cluster, clients)
+}
+
+/// Leaves the table with one row, and unpublished.
+fn reset(admin: &mut RawClient) {
+    run(admin, "DROP PUBLICATION p; CREATE PUBLICATION p");
+    run(admin, "DELETE FROM fees; INSERT INTO fees VALUES (1, 0)");
+}
+
+/// How many rows the feed has sent since the last call.
+fn changes(admin: &mut RawClient) -> String {
+    let count = "SELECT count(*) FROM pg_logical_slot_get_binary_changes('s', NULL, NULL,
+        'proto_version', '1', 'publication_names', 'p') WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D')";
+    value(admin, count)
+}
+
+#[test]
+fn a_writer_that_waits_while_its_table_is_published_is_sent() {
+    let (_cluster, [mut admin, mut holder, mut waiter]) = start();
+    let overwrite = "UPDATE fees SET total = 200";
+    let upsert =
+        "INSERT INTO fees VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET total = fees.total + 1";
+    let after_a_read = format!("BEGIN; TABLE fees; SAVEPOINT s; {ADD}; COMMIT");
+    let cases = [
+        (overwrite, ADD),
+        (overwrite, upsert),
+        (overwrite, &after_a_read),
+        ("DELETE FROM fees", "INSERT INTO fees VALUES (1, 5)"),
+    ];
+    for (of_holder, of_waiter) in cases {
+        reset(&mut admin);
+        run(&mut holder, "BEGIN; UPDATE fees SET total = 100");
+        queue(&mut waiter, of_waiter, &mut admin);
+        run(&mut admin, PUBLISH);
+        run(&mut holder, &format!("{of_holder}; COMMIT"));
+        assert!(!waiter.lines().concat().contains("ERROR"), "{of_waiter}");
+        assert_eq!(changes(&mut admin), "2", "{of_waiter}");
+    }
+}
+
+#[test]
+fn an_open_increment_that_shares_its_row_is_not_committed_unsent() {
+    let (_cluster, [mut admin, mut first, mut second]) = start();
+    for setting in ["deferred", "lazy"] {
+        for client in [&mut first, &mut second] {
+            run(client, &format!("SET tidepool.increments = {setting}"));
+        }
+        // Other definitions are no concern of a deferred increment.
+        for (change, ending) in
+            [(PUBLISH, "ERROR 40001"), ("COMMENT ON SCHEMA public IS ''", "COMMIT")]
+        {
+            reset(&mut admin);
+            run(&mut first, &format!("BEGIN; {ADD}"));
+            run(&mut second, &format!("BEGIN; {ADD}"));
+            run(&mut admin, change);
+            run(&mut first, "ROLLBACK");
+            let got = second.query("COMMIT").lines();
+            assert!(got == [ending] || setting == "lazy" && got == ["ERROR 40001"], "{got:?}");
+        }
+    }
+}
