@@ -70,6 +70,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Evictions in a row](evictions-in-a-row.md)
 - [Opening first, and replaying lazily](lazy-replay.md)
 - [Loads on slow links](loads-on-slow-links.md)
+- [No install is late, and a lost page quarantines its tree](no-late-installs.md)
 - [Epochs that cost the same for any cache](cheap-epochs.md)
 - [Demanding that the rate comes back](rates-after-faults.md)
 - [Leases while an entry is slow to commit](leases-beside-slow-disks.md)

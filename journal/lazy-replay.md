@@ -55,3 +55,5 @@ The two survivors then did 7,400 to 8,900 a second for eight seconds, and 11,000
 A run at 8,000 on six cores, of which the host kept 30%, was behind before the death. The case needs more nodes, on a quiet host.
 
 **After a rollout** every cache is empty (`rollout-uncached`, one run). The longest wait was 0.98 s. The next second had 94% of the 12,000 offered, and the backlog was gone 9 s after the pause.
+
+**It lost commits in 0.6, and is off.** See [the bug](bugs/heir-takes-pending-inserts-for-repeats.md), and [what became of late installs](no-late-installs.md), which also has the cost of the eager replay.

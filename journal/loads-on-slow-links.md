@@ -45,3 +45,5 @@ An open transaction that has a lock in a late tree still keeps everyone waiting,
 A second reader followed every way to a tree that does not begin at its own shard: drawn keys, fresh rows, vacancies, the reading of prepared records, and the order of `Owing` and the barriers. None passes a late write.
 Installs are seldom late by themselves, so a trial build held back two thirds of them in half of the trees, for up to 0.6 s. It passed 338 seeds of six kinds, with over 1,200 late replays, and 42 cluster tests of deaths.
 So did five kills of real nodes with installs up to 6 s late, under statements that timed out on those tables. **It is on,** since it ends the closure for a lost page.
+
+**That was wrong.** Late installs lost commits in three ways, and [were deleted](no-late-installs.md).

@@ -10,4 +10,4 @@ If a dead node's page was damaged on all three stores, and had just been written
 
 **Test.** `a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table`, and `a_lock_on_a_page_that_cannot_be_read_does_not_keep_the_cluster_closed`.
 
-**Not covered.** No log is trimmed until the table is dropped or truncated. A prepared transaction's lock on such a page still keeps the cluster closed.
+**Not covered.** No log is trimmed until the table is dropped or truncated. [A quarantine](../no-late-installs.md) has since taken the place of that wait, and covers [a prepared transaction's lock](prepared-lock-on-a-lost-page.md) too.

@@ -124,11 +124,8 @@ shortcuts! {
     /// The empty leaves of a busy tail stay for as long as rows move towards them.
     PatientTails = patient_tails, ON, Live;
     /// A recovery opens before it has read the lost pages, and keeps the outlines. With history beyond the caches, that saves a stall of
-    /// 2.5 s. It is off because it can lose commits. Turn it on only in tests (journal/lazy-replay.md).
+    /// 2.5 s. It is off because it lost commits in 0.6. Turn it on once its repair has been attacked from outside (journal/lazy-replay.md).
     LazyReplay = lazy_replay, OFF, Live;
-    /// It also opens while some trees lack their newest writes, and only those trees wait. A death during a load then stops no other table
-    /// for seconds. It is off because it can lose commits. Turn it on only in tests (journal/lazy-replay.md).
-    LateInstalls = late_installs, OFF, Live;
     /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does.
     SecondGuesses = second_guesses, ON, Live;
 

@@ -219,16 +219,19 @@ impl Pool {
         if self.owned[index].hollow.is_some() {
             return;
         }
-        let is_waived = site.waivers.covers(self.id(index).tree);
+        let tree = self.id(index).tree;
+        let is_waived = site.waivers.covers(tree);
+        // The keys of a retired neighbour may still lack theirs.
+        let may_forget = !site.pending.may_have(tree) || planted!(heir_forgets_past_pending_writes);
         let contents = &mut self.owned[index].contents;
         let (leaf, has_writer) =
             (contents.page.leaf_mut(), |key: &Key| is_waived || contents.locks.has_writer(key));
-        if let Some((leaf, horizon)) = leaf.zip(self.checkpoints.horizon.as_ref()) {
-            leaf.prune_beside_writers(horizon, has_writer);
+        if let Some((leaf, horizon)) = leaf.zip(self.checkpoints.horizon_of(site, tree)) {
+            leaf.prune_beside_writers(horizon, may_forget, has_writer);
             if leaf.memory_bytes() > site.config.max_page_bytes {
                 // Snapshots give way. Those that need what is dropped will be too old.
                 let watermark = Horizon { through: self.checkpoints.watermark, pinned: Vec::new() };
-                leaf.prune_beside_writers(&watermark, has_writer);
+                leaf.prune_beside_writers(&watermark, may_forget, has_writer);
             }
             self.recharge(index);
         }

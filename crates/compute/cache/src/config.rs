@@ -25,6 +25,8 @@ pub struct Config {
     pub rounds_before_waiver: u64,
     /// A recovery that would leave more pending at some shard installs all its writes before it opens.
     pub max_pending_bytes: usize,
+    /// Keepers begin their drain this long after a recovery. It lets a test's few leaves stay pending for as long as a real cluster's many.
+    pub drain_delay: Duration,
     /// After a change of members, each step looks at so many pages, entries and outlines for those whose home has changed.
     pub pages_per_sweep: usize,
 }
@@ -42,6 +44,7 @@ impl Default for Config {
             busy_tail_writes: 8000,
             rounds_before_waiver: 20,
             max_pending_bytes: 256 << 20,
+            drain_delay: Duration::ZERO,
             pages_per_sweep: 2048,
         }
     }

@@ -167,8 +167,8 @@ impl PageCache {
     fn forward(&mut self, mut operation: Operation, guess: Option<Incarnation>) {
         if !self.site.is_open {
             return self.intake.held.push_back(operation);
-        } else if self.site.dropped.has(operation.page.tree) {
-            return self.site.refuse_dropped(operation);
+        } else if self.site.refuses(operation.page.tree) {
+            return self.site.refuse(operation);
         }
         let id = operation.page;
         if let Some(index) = self.pool.owned.get_index_of(&id) {
@@ -275,9 +275,7 @@ impl PageCache {
     pub(crate) fn handle_route(&mut self, id: PageId, copy: Option<Box<Page>>) {
         let waiting = self.router.routes.fetching.remove(&id).unwrap_or_default();
         let Some(copy) = copy else {
-            return waiting
-                .into_iter()
-                .for_each(|(operation, _)| self.site.refuse_dropped(operation));
+            return waiting.into_iter().for_each(|(operation, _)| self.site.refuse(operation));
         };
         self.router.routes.insert(id, *copy, self.site.now);
         for (operation, reached) in waiting {

@@ -26,6 +26,7 @@ impl Pool {
         if !site.dropped.0.insert(tree) {
             return;
         }
+        site.quarantines.forget(tree);
         for &node in site.homes.everyone().iter().filter(|&&node| node != site.me) {
             site.outbox.send(node, Message::TreeDropped { tree });
         }
@@ -39,6 +40,6 @@ impl Pool {
     /// Clears the locks of a page whose tree has been given up.
     pub fn turn_waiters_away(&mut self, site: &mut Site, index: usize) {
         let locks = std::mem::take(&mut self.owned[index].contents.locks);
-        locks.into_waiting().for_each(|operation| site.refuse_dropped(operation));
+        locks.into_waiting().for_each(|operation| site.refuse(operation));
     }
 }

@@ -76,7 +76,8 @@ impl PageCache {
     fn forget_era(&mut self) {
         self.intake.clear();
         self.writers.forget_era();
-        self.site.pending.enter_era();
+        let lacks_writes = std::mem::take(&mut self.site.quarantines).lack_writes();
+        self.site.pending.enter_era(lacks_writes && !planted!(replay_after_quarantine_is_lazy));
         self.local_locks = Default::default();
         self.programs.postponed.clear();
         self.pool.contended.clear();
@@ -111,6 +112,7 @@ impl PageCache {
         mark!(directory_meets_epoch, listed.is_some() && !unsettled.is_empty());
         let absent = self.pool.awaited.keys().chain(&self.loads.vanished);
         self.site.list(absent.copied().chain(unsettled));
+        self.site.announce_quarantines();
         self.begin_listing(listed.as_ref());
     }
 

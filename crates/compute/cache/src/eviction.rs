@@ -22,7 +22,7 @@ impl Pool {
             self.checkpoints.track(page, unsaved);
         }
         let index = self.insert(page, contents);
-        if site.dropped.has(page.tree) {
+        if site.refuses(page.tree) {
             self.turn_waiters_away(site, index);
         }
         self.note_if_deserted(site, index);

@@ -202,6 +202,7 @@ impl PageCache {
             Action::Install { key, timestamp, change, .. } => {
                 let rows = page.leaf_mut().expect("rows are on leaves");
                 locks.note_install(&key, (transaction, timestamp), &change, rows, outbox);
+                crate::repeats::note_install(id.tree, rows, &key, timestamp);
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.
                 let is_new = rows.install(&key, timestamp, change);

@@ -129,7 +129,7 @@ impl Loads {
     ) -> Vec<Operation> {
         let ends_in_cut = matches!(&found, StoredPage::Present { bytes, deltas: 0, .. } if Page::is_cut_image(bytes));
         let may_lack_writes = site.pending.may_have(id.tree);
-        let horizon = pool.checkpoints.horizon.as_ref();
+        let horizon = pool.checkpoints.horizon_of(site, id.tree);
         let horizon =
             horizon.filter(|_| !may_lack_writes || planted!(pruned_before_pending_writes));
         let contents = match found {
@@ -150,9 +150,12 @@ impl Loads {
                 Contents::new(page, Stored::default())
             }
             StoredPage::Dropped => {
+                if site.quarantines.has(id.tree) {
+                    pool.give_up_tree(site, id.tree);
+                }
                 pool.outlines.forget(id);
                 let waiting = pool.awaited.remove(&id).expect("the page was asked for");
-                waiting.into_iter().for_each(|operation| site.refuse_dropped(operation));
+                waiting.into_iter().for_each(|operation| site.refuse(operation));
                 if site.is_open {
                     site.tell_home_of_eviction(id);
                 } else {

@@ -89,7 +89,7 @@ impl PageCache {
         want: &Want,
     ) -> Option<()> {
         let is_plain = self.site.is_open
-            && !self.site.dropped.has(*tree)
+            && !self.site.refuses(*tree)
             && !self.site.waivers.covers(*tree)
             && want.incumbent_at.is_none()
             && want.writer.is_none();

@@ -634,6 +634,8 @@ pub enum Outcome {
     Installed,
     SnapshotTooOld,
     TreeDropped,
+    /// The tree is quarantined.
+    PageLost,
     /// The row has so many bytes. Its reader asks again when it has room for them.
     Large(usize),
     /// `Busy`, to one that lacks a snapshot. Its row was last written then, and no one means to take it from its key.
@@ -746,7 +748,7 @@ pub enum Message {
         links: Vec<Link>,
         next: Option<Link>,
     },
-    /// Answers `FetchRoute`. There is no copy if the tree was dropped.
+    /// Answers `FetchRoute`. There is no copy if the tree was dropped, or is quarantined.
     Route {
         page: PageId,
         copy: Option<Box<Page>>,
@@ -755,6 +757,7 @@ pub enum Message {
     TreeDropped {
         tree: TreeId,
     },
+    Quarantine(crate::quarantine::Quarantine),
 
     /// Owner to home: hold back operations for this page, and tell me when you do.
     MayMove {

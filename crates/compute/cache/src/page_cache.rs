@@ -129,6 +129,7 @@ impl PageCache {
             }
             Message::PageReceived { mark } => self.moves.handle_page_received(&mut self.pool, mark),
             Message::TreeDropped { tree } => self.pool.give_up_tree(&mut self.site, tree),
+            Message::Quarantine(quarantine) => self.handle_quarantine(quarantine),
             // It was granted in an earlier epoch, and no one would revoke it.
             Message::Copy { .. }
                 if !self.site.is_staying && !planted!(demoted_node_takes_late_copy) => {}

@@ -1,6 +1,6 @@
 //! What the rounds of reports tell the cache, and ask of it.
 
-use tidepool_base::Timestamp;
+use tidepool_base::{Timestamp, planted};
 use tidepool_btree::Horizon;
 
 use crate::message::Action;
@@ -54,7 +54,10 @@ impl PageCache {
 
     /// As far as this shard's pages go, every commit through this one is stored.
     pub fn report_saved(&mut self) -> Timestamp {
-        self.pool.checkpoints.report_saved()
+        let saved_through = self.pool.checkpoints.report_saved();
+        let keeps_logs =
+            self.site.quarantines.lack_writes() && !planted!(log_trimmed_past_quarantine);
+        if keeps_logs { Timestamp::ZERO } else { saved_through }
     }
 
     /// The lock waits on its pages that have lasted since the last report. `patience` is for `stalls.rs`.

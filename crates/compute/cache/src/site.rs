@@ -10,6 +10,7 @@ use crate::listing::Listing;
 use crate::message::{Action, Message, Operation, Outcome, REPLAY_NUMBER, Ticket};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
+use crate::quarantine::Quarantines;
 use crate::report::Counters;
 use crate::waivers::Waivers;
 
@@ -32,6 +33,7 @@ pub struct Site {
     pub waivers: Waivers,
     pub pending: Pending,
     pub dropped: DroppedTrees,
+    pub quarantines: Quarantines,
     pub counters: Counters,
     pub outbox: Outbox,
 }
@@ -66,6 +68,7 @@ impl Site {
             waivers: Waivers::default(),
             pending: Pending::default(),
             dropped: DroppedTrees::default(),
+            quarantines: Quarantines::default(),
             counters: Counters::default(),
             outbox: Outbox::new(me),
         }
@@ -95,9 +98,17 @@ impl Site {
         }
     }
 
-    /// Answers an operation on a tree that no longer exists.
-    pub fn refuse_dropped(&mut self, operation: Operation) {
+    /// Whether no operation may run on the tree.
+    #[inline]
+    pub fn refuses(&self, tree: TreeId) -> bool {
+        self.dropped.has(tree) || self.quarantines.has(tree)
+    }
+
+    /// Answers an operation on a tree that is quarantined, or else no longer exists.
+    pub fn refuse(&mut self, operation: Operation) {
         let tree = operation.page.tree;
+        let is_quarantined = self.quarantines.has(tree);
+        let refusal = || if is_quarantined { Outcome::PageLost } else { Outcome::TreeDropped };
         let outcome = match operation.action {
             Action::FetchRoute => {
                 let route = Message::Route { page: operation.page, copy: None };
@@ -108,13 +119,11 @@ impl Site {
                 return self.outbox.send(operation.transaction.node, surveyed);
             }
             Action::Drain { .. } => return self.answer_walk(&operation, KeyRange::default()),
-            Action::Detour(detour) => return self.refuse_dropped(detour.operation),
+            Action::Detour(detour) => return self.refuse(detour.operation),
             Action::LockMany { ref keys, .. } => {
                 for ticket in (operation.ticket.0..).take(keys.len()).map(Ticket) {
-                    self.outbox.answer(
-                        crate::outbox::Caller { ticket, ..operation.caller() },
-                        Outcome::TreeDropped,
-                    );
+                    self.outbox
+                        .answer(crate::outbox::Caller { ticket, ..operation.caller() }, refusal());
                 }
                 return;
             }
@@ -123,8 +132,14 @@ impl Site {
             | Action::Fill { .. }
             | Action::Intend { .. } => Outcome::Installed,
             Action::Release { .. } => Outcome::Released,
-            _ => Outcome::TreeDropped,
+            _ => refusal(),
         };
+        if is_quarantined {
+            let is_new_write = matches!(outcome, Outcome::Installed)
+                && operation.transaction.number != REPLAY_NUMBER;
+            assert!(!is_new_write, "a commit has written to the quarantined tree {}", tree.0);
+            return self.outbox.answer(operation.caller(), outcome);
+        }
         let ends_a_lock = matches!(outcome, Outcome::Installed | Outcome::Released)
             || matches!(operation.action, Action::Cancel { .. });
         // A replay may come to thousands of dropped trees, and has no locks.

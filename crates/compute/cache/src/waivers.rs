@@ -14,8 +14,6 @@
 //! A claim also shows that its leaf can be had. A logged write to a leaf that the stores have lost could never be installed, and would
 //! hold up every log and every recovery. So a shard waives claims only on leaves that have lately granted it one.
 //!
-//! A replay's late installs are unclaimed writes too (`node/src/recovery/installs.rs`).
-//!
 //! **Invariant.** While an unclaimed write may be on its way to a tree, no shard has that tree in use. So nothing reads or
 //! locks its keys, and its pages are pruned as if every key had a writer.
 
@@ -108,11 +106,6 @@ impl Waivers {
         self.stages.contains_key(&tree)
     }
 
-    /// Whether it waits for such writes, which may be the late ones of a replay.
-    pub fn is_settling(&self, tree: TreeId) -> bool {
-        matches!(self.stages.get(&tree), Some(Stage::Settling { .. }))
-    }
-
     /// Whether it is likely to be such a write.
     #[inline]
     pub fn covers_install(&self, operation: &Operation) -> bool {
@@ -129,7 +122,7 @@ impl Waivers {
         let is_covered = self.covers(tree);
         Page::load(stored, horizon.filter(|_| !is_covered)).map(|mut page| {
             if let Some((leaf, horizon)) = page.leaf_mut().zip(horizon).filter(|_| is_covered) {
-                leaf.prune_beside_writers(horizon, |_| true);
+                leaf.prune_beside_writers(horizon, true, |_| true);
             }
             page
         })
@@ -268,7 +261,7 @@ impl PageCache {
         }
     }
 
-    /// Comes right after [`Self::enter`], with the trees to which it has unclaimed writes, and again before its replay says that it has ended.
+    /// Comes right after [`Self::enter`], with the trees to which it has unclaimed writes.
     pub fn declare_unclaimed_writes(&mut self, trees: &[TreeId]) {
         mark!(waiver_meets_epoch, !trees.is_empty());
         for &tree in trees.iter().filter(|_| !planted!(epoch_forgets_unclaimed_writes)) {

@@ -19,8 +19,6 @@ pub struct Config {
     pub max_snapshot_age: Duration,
     /// How long requests wait for a recovery or for the log before they fail.
     pub patience: Duration,
-    /// A recovery waits this long for the last installs of its replay. Then only their trees do.
-    pub patience_for_installs: Duration,
     /// The coordinator asks for the next epoch once it has issued this many.
     pub timestamps_per_epoch: u64,
     /// Whether its driver tells it what the change feed needs. See `wal/retention.rs`.
@@ -36,7 +34,6 @@ impl Default for Config {
             round_interval: Duration::from_millis(50),
             max_snapshot_age: Duration::from_secs(3600),
             patience: Duration::from_secs(10),
-            patience_for_installs: Duration::from_millis(50),
             timestamps_per_epoch: Timestamp::PER_EPOCH / 2,
             serves_feed: false,
         }

@@ -28,7 +28,8 @@ mod transport;
 mod wal;
 
 pub use tidepool_cache::{
-    Config as CacheConfig, Counters as CacheCounters, HeldPage, HotPage, Placement, QueuedRow, Wait,
+    Config as CacheConfig, Counters as CacheCounters, HeldPage, HotPage, Placement, QueuedRow,
+    Repeat, Repeats, Wait,
 };
 
 pub use crate::config::Config;

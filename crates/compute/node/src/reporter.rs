@@ -3,7 +3,6 @@
 use tidepool_base::{Incarnation, Timestamp, planted};
 use tidepool_cache::Wait;
 
-use crate::recovery::installs::Installs;
 use crate::services::Services;
 use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
@@ -30,7 +29,6 @@ impl Reporter {
         &mut self,
         shard: &mut Services,
         transactions: &mut Transactions,
-        late: &Installs,
         coordinator: Incarnation,
         round: &Round,
     ) {
@@ -52,8 +50,7 @@ impl Reporter {
 
         shard.cache.begin_round(round.issued, saved_through);
         let stale = std::mem::replace(&mut shard.stamps.last_issued, round.issued);
-        let installed_through =
-            transactions.installed_through(round.issued, stale).min(late.installed_through());
+        let installed_through = transactions.installed_through(round.issued, stale);
         let peers = shard.outbox.messages.switch.peer_reports();
         shard.patience.note_network(peers.iter().filter_map(|it| it.round_trip).min());
         self.waits =

@@ -42,6 +42,8 @@ pub enum Report {
     Fenced,
     /// The same, because they have no space for an entry of its log.
     OutOfSpace,
+    /// The same, because only a recovery ends a quarantine.
+    PageIsBack,
     /// Answers [`ControlEvent::Removed`]: the shard says nothing more as that incarnation.
     Ended,
 }
@@ -149,6 +151,7 @@ impl Supervisor {
             }
             Report::Fenced => self.lease.surrender(now),
             Report::OutOfSpace => self.lease.surrender_for_space(now),
+            Report::PageIsBack => self.lease.start_over(now),
             Report::Ended => {
                 self.shards[shard].is_ending = false;
                 if !self.is_ending() {

@@ -29,6 +29,8 @@ pub enum EngineError {
     Cancelled,
     #[error("the table or index was dropped")]
     TreeDropped,
+    #[error("the stores have lost a page of this table or of one of its indexes")]
+    PageLost,
     #[error("a transaction may keep at most 64 MiB of writes in memory")]
     TooLarge,
     #[error("could not commit because the stores' disks are full")]
@@ -138,6 +140,7 @@ impl EngineError {
             Self::OutOfMemory => "53200",
             Self::TooLarge => "54000",
             Self::DiskFull => "53100",
+            Self::PageLost => "XX001",
             Self::NotServing(_) => "57P03",
             Self::OutcomeUnknown(_) => "08007",
             Self::Misfit(_) => "XX000",

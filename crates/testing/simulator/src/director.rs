@@ -157,6 +157,12 @@ impl Director {
             }
             Ambush::WakeFrozen => self.world.spawn(None, sql::wake_frozen(world, process)),
             Ambush::OutstayInSql => self.world.spawn(None, sql::outstay(world, process)),
+            Ambush::RefillEmptiedRange => self.world.spawn(None, async move {
+                _ = Client::new(world, process).refill_emptied_range().await
+            }),
+            Ambush::LosePage => self
+                .world
+                .spawn(None, async move { _ = Client::new(world, process).lose_page().await }),
             _ => self.world.spawn(Some(process), Client::new(world, process).lay(ambush)),
         };
         let obstacle =

@@ -16,6 +16,8 @@ pub struct History {
     pub transactions: Vec<Attempt>,
     pub logs: BTreeMap<Incarnation, Log>,
     pub dropped_trees: BTreeMap<TreeId, Time>,
+    /// When the stores began to say that they had lost one.
+    pub page_lost_at: Option<Time>,
     /// Until then no fault was harsh enough to excuse an eviction or an error.
     pub fair_until: Time,
     /// The stores whose disks have been full, and when that began and ended.

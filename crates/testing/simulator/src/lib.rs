@@ -44,6 +44,7 @@ const POLLS_PER_TURN: usize = 500;
 /// Runs one seed. With `trace`, prints all that happens.
 pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     let (_bug, marks) = (shape.planted.map(Planted::new), Marks::start());
+    let repeats = tidepool_node::Repeats::start();
     let shortcuts = shape.shortcuts.set_for_thread();
     // With a generator of their own, turns change the course of a run only by their effects.
     let mut turns = shape.turns_shortcuts.then(|| Random::new(shape.seed.rotate_left(24) ^ 10));
@@ -68,6 +69,7 @@ pub fn run(shape: &Shape, trace: bool) -> Result<Summary, Violation> {
     played?;
     world.with(|world| {
         world.check_intents()?;
+        world.check_repeats(repeats.take())?;
         match shape.sql {
             Some(_) => sql::check(&world.sql.history, &world.history, shape)?,
             None => check::check(&world.history, shape)?,

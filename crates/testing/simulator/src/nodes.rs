@@ -176,7 +176,7 @@ impl World {
                     note!(self, "  {from} -> {to}: {message:.2000}");
                 }
             }
-            Input::Surrender | Input::Packet(..) | Input::Answer(..) => {}
+            Input::Surrender | Input::PageLost(_) | Input::Packet(..) | Input::Answer(..) => {}
         }
         self.engine(process, |program, now| program.handle(now, input));
         if self.nodes[process].program.as_ref().is_some_and(|program| program.has_left()) {

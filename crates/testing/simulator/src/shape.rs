@@ -156,11 +156,12 @@ impl Shape {
         let of_stores = &mut Random::new(seed.rotate_left(32) ^ 1);
         let stores =
             founding_stores + if of_stores.percent(20) { 1 + seed as usize % 3 } else { 0 };
+        let replays_lazily = Random::new(seed.rotate_left(16) ^ 12).percent(50);
         Shape {
             seed,
             drawn_from: seed,
             planted: None,
-            shortcuts: Shortcuts::DEFAULT,
+            shortcuts: Shortcuts::DEFAULT.with(Shortcut::LazyReplay, replays_lazily),
             turns_shortcuts: false,
             stack,
             weather,
@@ -329,8 +330,8 @@ impl Shape {
         let plant = self.planted.map(|name| format!(" --plant {name}")).unwrap_or_default();
         let shortcuts = match self.shortcuts {
             _ if self.turns_shortcuts => " --shortcuts random".to_owned(),
-            Shortcuts::DEFAULT => String::new(),
-            others => format!(" --shortcuts {others}"),
+            Shortcuts::DEFAULT => " --shortcuts all=default".to_owned(),
+            others => format!(" --shortcuts all=default,{others}"),
         };
         format!(
             "--seed {} --stack {stack}{sql}{chains}{shortcuts}{plant}{}",
@@ -371,6 +372,8 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             } else {
                 CacheConfig::default().max_pending_bytes
             },
+            drain_delay: Random::new(seed.rotate_left(16) ^ 13)
+                .pick(&[0, 0, 400, 1200].map(millis)),
             ..CacheConfig::default()
         },
         // Small commits use gaps too, except in a fifth of the seeds, which run as shipped.
@@ -379,7 +382,6 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
         round_interval: random.pick(&[millis(10), millis(50), millis(50)]),
         max_snapshot_age: random.pick(&[millis(500), seconds(3600), seconds(3600)]),
         patience: random.pick(&[seconds(3), seconds(10)]),
-        patience_for_installs: [0, 0, 2, 50].map(millis)[seed as usize / 3 % 4],
         timestamps_per_epoch: if seed % 23 == 22 {
             500
         } else {
@@ -419,6 +421,8 @@ fn ambushes(random: &mut Random, weather: Weather) -> Vec<Ambush> {
     let is_laid = weather == Weather::Stormy && random.percent(25);
     all.extend(is_laid.then_some(Ambush::HandoverToTheDead));
     all.extend((weather != Weather::Calm && random.percent(15)).then_some(Ambush::Recall));
+    let odds = [(Ambush::RefillEmptiedRange, 25), (Ambush::LosePage, 15)].into_iter();
+    all.extend(odds.filter(|it| weather == Weather::Stormy && random.percent(it.1)).map(|it| it.0));
     all
 }
 

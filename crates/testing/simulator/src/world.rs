@@ -55,6 +55,8 @@ pub enum Input {
     Leave,
     /// As for a restore. Only the full stack has a supervisor to tell.
     Surrender,
+    /// What its quorum client would find, if it were reading the page.
+    PageLost(tidepool_base::PageId),
     Packet(Place, Packet),
     Answer(Incarnation, Answer),
 }

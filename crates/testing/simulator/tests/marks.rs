@@ -120,6 +120,12 @@ fn pending_writes_meet_evictions_and_lists_meet_epochs() {
 }
 
 #[test]
+fn a_replay_meets_a_retired_leaf_and_a_lost_page() {
+    assert_reached("heir_takes_pending_writes", |seed| Shape::draw(seed, None));
+    assert_reached("tree_is_quarantined", |seed| Shape::draw(seed, None));
+}
+
+#[test]
 fn a_lock_under_a_copy_meets_a_writer() {
     assert_reached("local_lock_is_surrendered", |seed| Shape::draw(seed, None));
 }

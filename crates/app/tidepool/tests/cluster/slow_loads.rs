@@ -1,14 +1,16 @@
-//! Bulk that takes long to reach the stores evicts no one, and a replay that can't end stops only its own table.
+//! Bulk that takes long to reach the stores evicts no one, and a page that a recovery can't read stops only its own table.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use tidepool_testbed::postgres::Client;
+use tidepool_testbed::postgres::error::SqlState;
 use tidepool_testbed::{Cluster, eventually, rows};
 
 use crate::backups::files;
 use crate::control::behind_relays;
-use crate::{TIDEPOOL, start, words};
+use crate::start;
 
 #[test]
 fn a_commit_that_takes_seconds_to_reach_the_stores_evicts_no_one() {
@@ -38,19 +40,34 @@ fn damage_all(cluster: &Cluster, bytes: &[u8]) -> usize {
     count
 }
 
-#[test]
-fn a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table() {
-    let environment = [("TIDEPOOL_SHORTCUTS", "lazy_replay=on,late_installs=on")];
-    let arguments = words("--nodes 2 --threads 1 --placement pages");
-    let cluster = Cluster::start_in(&environment, TIDEPOOL, &arguments);
+/// The table `slips` has one leaf, which is stored, and has the bytes that are returned.
+fn start_with_slips() -> (Cluster, Vec<u8>) {
+    let cluster = start("--nodes 2 --threads 1 --placement pages");
     let scan = Vec::from_iter(rand::random_iter::<u8>().take(200));
     let mut client = cluster.connect(0);
     let tables = "CREATE TABLE other (id int); CREATE TABLE slips (id int PRIMARY KEY, scan bytea)";
     client.batch_execute(tables).unwrap();
     client.execute("INSERT INTO slips VALUES (1, $1)", &[&scan]).unwrap();
-    let are_logs_trimmed = || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0;
-    eventually("the page is stored", are_logs_trimmed);
+    await_trimmed_logs(&cluster);
+    (cluster, scan)
+}
 
+fn await_trimmed_logs(cluster: &Cluster) {
+    eventually("the logs are trimmed", || cluster.metric("tidepool_untrimmed_log_bytes") == 0.0);
+}
+
+fn assert_only_slips_fails(client: &mut Client) {
+    client.batch_execute("INSERT INTO other VALUES (2)").unwrap();
+    assert_eq!(rows(client, "SELECT count(*) FROM other WHERE id = 2"), ["1"]);
+    for statement in ["TABLE slips", "INSERT INTO slips VALUES (9)", "ANALYZE slips"] {
+        let error = client.batch_execute(statement).unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::DATA_CORRUPTED), "{statement}: {error:?}");
+    }
+}
+
+#[test]
+fn a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table() {
+    let (cluster, scan) = start_with_slips();
     let (mut client, mut doomed) = (cluster.connect(0), cluster.connect(1));
     client.batch_execute("INSERT INTO other VALUES (1)").unwrap();
     doomed.batch_execute("INSERT INTO slips VALUES (2)").unwrap();
@@ -61,5 +78,22 @@ fn a_write_to_a_page_that_all_stores_have_lost_stops_no_other_table() {
     client.batch_execute("INSERT INTO other VALUES (2)").unwrap();
     assert_eq!(rows(&mut client, "SELECT count(*) FROM other"), ["2"]);
     client.batch_execute("DROP TABLE slips").unwrap();
-    eventually("the logs are trimmed again", are_logs_trimmed);
+    await_trimmed_logs(&cluster);
+}
+
+#[test]
+fn a_prepared_lock_on_a_page_that_all_stores_have_lost_stops_no_other_table() {
+    let (cluster, scan) = start_with_slips();
+    let (mut client, mut doomed) = (cluster.connect(0), cluster.connect(1));
+    doomed.batch_execute("INSERT INTO slips VALUES (2)").unwrap();
+    doomed.batch_execute("BEGIN; DELETE FROM slips WHERE id = 2; PREPARE TRANSACTION 'p'").unwrap();
+    await_trimmed_logs(&cluster);
+    assert!(damage_all(&cluster, &scan) >= 3);
+    cluster.kill("node1");
+
+    assert_only_slips_fails(&mut client);
+    await_trimmed_logs(&cluster);
+    client.batch_execute("COMMIT PREPARED 'p'").unwrap_err();
+    client.batch_execute("ROLLBACK PREPARED 'p'").unwrap();
+    client.batch_execute("TRUNCATE slips; INSERT INTO slips VALUES (2)").unwrap();
 }

@@ -217,6 +217,19 @@ impl Leaf {
         timestamp <= entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp))
     }
 
+    /// If it would drop an install for that reason, and has nothing newer of the key: through when it has pruned the key, and the row that this has left.
+    pub fn pruned_past(
+        &self,
+        key: &[u8],
+        timestamp: Timestamp,
+    ) -> Option<(Timestamp, Option<Row>)> {
+        let entry = self.packed.find(key);
+        let through = entry.map_or(self.forgotten, |entry| Timestamp(entry.stamp));
+        let has_newer = self.recent.get(key).is_some() || !self.intents.at(key).is_empty();
+        (self.has_pruned(entry, timestamp) && !has_newer)
+            .then(|| (through, entry.and_then(Entry::live_row).map(Row::from)))
+    }
+
     fn insert_committed(&mut self, key: &Key, version: Version) -> bool {
         self.add_version(key, version, true)
     }
@@ -508,11 +521,19 @@ impl Leaf {
     /// Merges changes into the packed rows and drops what no snapshot sees. A pruned change can no
     /// longer go into a delta, so all must be saved, or an image must be written next.
     pub fn prune(&mut self, horizon: &Horizon) {
-        self.prune_beside_writers(horizon, |_| false);
+        self.prune_beside_writers(horizon, true, |_| false);
     }
 
     /// [`Self::prune`], for a leaf with locks. `has_writer` says whether a key's install may be on its way.
-    pub fn prune_beside_writers(&mut self, horizon: &Horizon, has_writer: impl Fn(&Key) -> bool) {
+    ///
+    /// A deletion that is forgotten turns away older installs of *every* absent key, also of those that the leaf absorbs later.
+    /// So it `may_forget` only if those too have had all theirs through the horizon.
+    pub fn prune_beside_writers(
+        &mut self,
+        horizon: &Horizon,
+        may_forget: bool,
+        has_writer: impl Fn(&Key) -> bool,
+    ) {
         self.kept.retain(|_, kept| {
             kept.retain(|kept| kept.until > horizon.through || horizon.pins(kept.from, kept.until));
             !kept.is_empty()
@@ -533,7 +554,9 @@ impl Leaf {
         });
         self.recent = recent;
         self.pack(resized.iter().map(|row| (row.place, row.entry())));
-        self.drop_deletions(horizon);
+        if may_forget {
+            self.drop_deletions(horizon);
+        }
         self.thin_kept();
         self.measure();
     }

@@ -174,9 +174,7 @@ impl PageCache {
         self.writers.forget_idle(self.site.now);
         for id in std::mem::take(&mut self.pool.chores.with_intents) {
             let Some((index, _, owned)) = self.pool.owned.get_full(&id) else { continue };
-            let is_replaying = self.pool.checkpoints.horizon.is_none()
-                || self.site.waivers.is_settling(id.tree)
-                    && !planted!(intent_resolved_before_late_one);
+            let is_replaying = self.pool.checkpoints.horizon_of(&self.site, id.tree).is_none();
             let first = owned.contents.page.leaf().and_then(|leaf| leaf.intents().all().first());
             let may_tidy =
                 !is_replaying && owned.hollow.is_none() && self.site.homes.is_staying(self.site.me);

@@ -5,6 +5,8 @@
 //!
 //! **Invariant.** Keys enter a cached leaf only with their pending writes: when the leaf is loaded, and when it absorbs a
 //! retired page. So no cached leaf lacks any, and neither does an outline, a copy, or a piece of a split.
+//!
+//! **Invariant.** While a tree has pending writes, none of its leaves forgets a deletion. So none takes one for a repeat.
 
 mod keeper;
 mod kept;
@@ -110,7 +112,8 @@ impl Pending {
     }
 
     /// The logs are read again. A page that has come from the stores asks anew.
-    pub fn enter_era(&mut self) {
+    /// If a cached page `may_lack_writes` below the watermark, the replay is eager.
+    pub fn enter_era(&mut self, may_lack_writes: bool) {
         let mut questions = std::mem::take(&mut self.questions);
         questions.retain(|_, it| matches!(it.asker, Asker::Load(_)));
         mark!(pending_write_meets_eviction, !self.keeper.is_empty());
@@ -119,7 +122,7 @@ impl Pending {
             question.found.clear();
         }
         let Pending { is_eager, questions_so_far, since, .. } = *self;
-        let is_eager = is_eager && !planted!(eager_replay_ends_with_its_era);
+        let is_eager = may_lack_writes || is_eager && !planted!(eager_replay_ends_with_its_era);
         *self = Pending { is_eager, questions, questions_so_far, since, ..Pending::default() };
     }
 
@@ -189,10 +192,11 @@ impl Pool {
         let Some((oldest, newest)) = timestamps().min().zip(timestamps().max()) else {
             return false;
         };
-        let contents = &mut self.owned[index].contents;
+        let (tree, contents) = (self.id(index).tree, &mut self.owned[index].contents);
         contents.traces.written_at = contents.traces.written_at.max(newest);
         let (leaf, mut has_new) = (contents.page.leaf_mut().expect("only leaves ask"), false);
         for (key, timestamp, change) in writes.into_iter().map(PendingWrite::decode) {
+            crate::repeats::note_install(tree, leaf, &key, timestamp);
             has_new |= leaf.install(&key, timestamp, change);
         }
         // Even if it had them all, as for any replayed install.
@@ -384,7 +388,10 @@ impl PageCache {
 
     /// The rounds begin when every shard has replayed.
     pub(crate) fn can_drain(&self) -> bool {
-        self.site.pending.keeper.can_walk() && self.pool.checkpoints.horizon.is_some()
+        let Site { pending, config, now, .. } = &self.site;
+        pending.keeper.can_walk()
+            && self.pool.checkpoints.horizon.is_some()
+            && pending.since.is_some_and(|since| *now - since >= config.drain_delay)
     }
 
     pub(crate) fn drain_pending_writes(&mut self) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tidepool_base::control::{ControlCommand, ControlEvent, View};
 use tidepool_base::storage::{LogIndex, StorageCommand, StorageEvent};
-use tidepool_base::{Epoch, Incarnation, Moment, TransactionId, planted, prefetch};
+use tidepool_base::{Epoch, Incarnation, Moment, PageId, TransactionId, planted, prefetch};
 use tidepool_cache::{Answer, Event, REPLAY_NUMBER, WARMING_BATCH};
 use tidepool_protocol::Pushdown;
 
@@ -90,7 +90,7 @@ impl LiveShard {
 
     fn settle_waivers(&mut self) {
         if self.services.cache.has_waivers_to_settle() {
-            let unsettled = self.recovery.trees_with_unclaimed_writes(&self.transactions);
+            let unsettled = self.transactions.trees_with_unclaimed_writes();
             self.services.cache.settle_waivers(&unsettled);
             self.settle();
         }
@@ -180,6 +180,7 @@ impl LiveShard {
             // The rest are repeated in each epoch.
             _ if !is_current => {}
             Message::Custody(custody) => recovery.replay.note_custody(from, *custody),
+            Message::PageLost(page) => recovery.handle_lost_page(shard, page, from),
             Message::Reached { barrier, headway } => {
                 recovery.note_reached(barrier, headway);
                 recovery.take_next_steps(shard, transactions);
@@ -191,9 +192,7 @@ impl LiveShard {
             Message::Dispensed { transaction, ticket, dispensed, drawn } => {
                 transactions.handle_dispensed(shard, transaction, ticket, dispensed, drawn)
             }
-            Message::Round(round) => {
-                reporter.handle_round(shard, transactions, &recovery.replay.installs, from, &round)
-            }
+            Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
             Message::WantStamps { .. }
             | Message::Sequence(_)
             | Message::RankedCommit(_)
@@ -336,6 +335,16 @@ impl LiveShard {
         self.services.log.space.room = Some(bytes as u64);
     }
 
+    /// For each tick, with those of its reads that the stores can't answer for good.
+    pub fn note_lost_pages(&mut self, pages: impl Iterator<Item = PageId>) {
+        let shard = &mut self.services;
+        if !shard.standing.is_open() {
+            for page in Vec::from_iter(pages.filter(|&it| shard.cache.needs_quarantine(it))) {
+                shard.broadcast(Message::PageLost(page));
+            }
+        }
+    }
+
     /// Whether the stores have passed over an entry of its log for as long as anyone waits.
     pub fn is_log_stuck_for_space(&self) -> bool {
         self.services.log.stores_are_full && self.services.is_log_overdue()
@@ -402,7 +411,6 @@ impl LiveShard {
         if holds_no_page
             && self.transactions.iter().len() == 0
             && shard.log.is_drained()
-            && self.recovery.replay.installs.is_empty()
             && shard.outbox.messages.confirm_delivery(&shard.standing.view)
         {
             shard.standing.departure = Departure::Finished;
@@ -502,7 +510,7 @@ impl LiveShard {
     fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
         let LiveShard { services: shard, transactions, recovery, .. } = self;
         if answer.transaction == REPLAY_NUMBER {
-            recovery.replay.handle_answer(shard, answer.page.tree)
+            recovery.replay.handle_answer(shard)
         } else if recovery.relock.awaits(&answer) {
             recovery.relock.handle_answer(shard, transactions, from, answer)
         } else {

@@ -5,7 +5,7 @@
 //! | `Entering` | `Entered` from all | no page is in transit, no old timestamp or read right is live |
 //! | `Sealing` | its share of the former members' logs | they are fenced before any page is read |
 //! | `Listing` | `Listed` from all | each home knows of its pages, or whom to ask |
-//! | `Replaying` | `Dealt`, `Announced` and `Replayed` from all | every logged commit is installed, pending, or late |
+//! | `Replaying` | `Dealt`, `Announced` and `Replayed` from all | every logged commit is installed or pending |
 //! | `Relocking` | `Relocked` from all | open and prepared transactions hold their locks again |
 //!
 //! A node reaches each of those barriers with the last of its shards (`transport/merge.rs`).
@@ -17,7 +17,7 @@
 //! and a second replay that turned eager would show them leaves without their pending writes.
 
 use tidepool_base::control::View;
-use tidepool_base::{Shortcut, Timestamp, TreeId, planted};
+use tidepool_base::{Incarnation, PageId, Shortcut, Timestamp, planted};
 
 use crate::recovery::prepared::prefetch_records;
 use crate::recovery::relock::Relock;
@@ -63,7 +63,7 @@ impl Recovery {
         shard.outbox.messages.enter(&view, shard.now);
         shard.cache.enter(&view, is_new_era);
         if !is_new_era {
-            shard.cache.declare_unclaimed_writes(&self.trees_with_unclaimed_writes(transactions));
+            shard.cache.declare_unclaimed_writes(&transactions.trees_with_unclaimed_writes());
         }
         if shard.speaks_for_node() {
             let members = view.members.len();
@@ -90,11 +90,15 @@ impl Recovery {
         }
     }
 
-    /// Those of its commits, and those of its replay.
-    pub fn trees_with_unclaimed_writes(&self, transactions: &Transactions) -> Vec<TreeId> {
-        let mut trees = transactions.trees_with_unclaimed_writes();
-        trees.extend(self.replay.installs.trees());
-        trees
+    /// Some operation of this recovery waits at `reader` for a page that the stores have lost. Only a shard that has yet to
+    /// reach its barrier acts on that, since then no one has opened.
+    pub fn handle_lost_page(&self, shard: &mut Services, page: PageId, reader: Incarnation) {
+        let is_replaying = self.replay.is_running();
+        let is_relocking = shard.standing.step == Step::Relocking && !self.relock.is_done();
+        if (is_replaying || is_relocking) && !shard.cache.is_quarantined(page.tree) {
+            tracing::error!(%page, "the stores have lost a page; opening without its table or index");
+            shard.cache.quarantine(page, reader, is_replaying);
+        }
     }
 
     pub fn note_reached(&mut self, barrier: Barrier, headway: Headway) {

@@ -1,6 +1,5 @@
 //! A change of members: entering the new epoch, and redoing the logs after an eviction.
 
-pub(crate) mod installs;
 pub(crate) mod membership;
 pub(crate) mod newcomers;
 pub(crate) mod prepared;

@@ -117,7 +117,7 @@ impl Relock {
             awaited.or_else(|| self.given_up.remove(&(number, ticket))).expect("it was asked for");
         let location = Location { page: page.number, node: from };
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
-            (_, Outcome::TreeDropped) => {}
+            (_, Outcome::TreeDropped | Outcome::PageLost) => {}
             (None, _) if planted!(relock_outlives_transaction) => {}
             (Some(held), Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Booked(..)) => {
                 held.location = location;

@@ -17,12 +17,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
-use tidepool_base::{
-    Change, Incarnation, Key, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted,
-};
-use tidepool_cache::{Custody, PendingWrite};
+use tidepool_base::{Change, Incarnation, Key, Timestamp, TransactionId, TreeId, mark, planted};
+use tidepool_cache::{Action, Custody, PendingWrite, REPLAY_NUMBER, Ticket};
 
-use crate::recovery::installs::Installs;
 use crate::services::Services;
 use crate::transport::message::{Barrier, Message};
 use crate::wal::{Entry, LoggedWrites, time_of_day_in};
@@ -30,8 +27,6 @@ use crate::wal::{Entry, LoggedWrites, time_of_day_in};
 const MAX_INSTALLS_IN_FLIGHT: usize = 65_536;
 /// No leaf is loaded until a lazy replay has been through all logs. So rather than wait for its installs, it turns eager.
 const MAX_LAZY_INSTALLS_IN_FLIGHT: usize = 4 * MAX_INSTALLS_IN_FLIGHT;
-/// It does so too once it has put off as much as this many full logs hold.
-const LOGS_PUT_OFF: usize = 2;
 /// Bounds the pause that one step can cause, so that the lease is renewed on time.
 const MAX_WRITES_PER_STEP: usize = 32_768;
 /// An install counts for so many writes that are passed over or left pending.
@@ -59,9 +54,7 @@ pub struct Replay {
     /// installed by a replay, and so anywhere. A custody is as good for all these eras, since its departures outlast them.
     installed: Vec<RangeInclusive<Timestamp>>,
     custodies: BTreeMap<Incarnation, Custody>,
-    pub installs: Installs,
-    /// In this epoch: since when it has waited for nothing but its installs.
-    only_installs_since: Option<Moment>,
+    installs_in_flight: usize,
     is_running: bool,
     /// Every cached page has the commits through here.
     cached_through: Timestamp,
@@ -84,7 +77,6 @@ impl Replay {
     ) {
         (self.is_running, self.has_dealt, self.has_announced, self.have_all_dealt) =
             Default::default();
-        self.only_installs_since = None;
         if let Some(newest) = installed_in_ended_era {
             let eras = std::mem::take(&mut self.installed).into_iter().chain([newest]);
             *self = Replay {
@@ -110,10 +102,13 @@ impl Replay {
         was_installed && self.custodies.get(&owner).is_some_and(covers)
     }
 
+    pub fn is_running(&self) -> bool {
+        self.is_running
+    }
+
     /// Whether a step would get further without waiting for anything.
     pub fn can_continue(&self, shard: &Services) -> bool {
         self.is_running && self.has_writes(shard) && !self.awaits_installs(shard)
-            || self.installs.can_resume()
     }
 
     fn has_writes(&self, shard: &Services) -> bool {
@@ -121,7 +116,7 @@ impl Replay {
     }
 
     fn awaits_installs(&self, shard: &Services) -> bool {
-        self.installs.in_flight() >= MAX_INSTALLS_IN_FLIGHT && shard.cache.is_replay_eager()
+        self.installs_in_flight >= MAX_INSTALLS_IN_FLIGHT && shard.cache.is_replay_eager()
     }
 
     pub fn seal_share(&mut self, shard: &mut Services) {
@@ -227,15 +222,14 @@ impl Replay {
         }
     }
 
-    pub fn handle_answer(&mut self, shard: &mut Services, tree: TreeId) {
-        self.installs.handle_answer(tree);
-        if self.installs.in_flight() == 0 {
+    pub fn handle_answer(&mut self, shard: &mut Services) {
+        self.installs_in_flight -= 1;
+        if self.installs_in_flight == 0 {
             self.proceed(shard);
         }
     }
 
     pub fn proceed(&mut self, shard: &mut Services) {
-        self.installs.resume(shard);
         if !self.is_running {
             return;
         }
@@ -327,35 +321,24 @@ impl Replay {
         &mut self,
         shard: &mut Services,
         tree: TreeId,
-        write: (Key, Timestamp, Change),
+        (key, timestamp, change): (Key, Timestamp, Change),
     ) -> usize {
-        self.installs.add(shard, tree, write);
-        let has_too_many = self.installs.in_flight() >= MAX_LAZY_INSTALLS_IN_FLIGHT
-            || self.installs.put_off_bytes() > shard.config.max_log_bytes * LOGS_PUT_OFF;
-        if has_too_many && !shard.cache.is_replay_eager() {
+        let id = TransactionId { node: shard.me, number: REPLAY_NUMBER };
+        let install = Action::Install { key, timestamp, change, may_linger: false };
+        shard.cache.submit(id, Ticket(1), tree, None, install);
+        self.installs_in_flight += 1;
+        if self.installs_in_flight >= MAX_LAZY_INSTALLS_IN_FLIGHT && !shard.cache.is_replay_eager()
+        {
             shard.cache.make_replay_eager();
         }
         WRITES_PER_INSTALL
     }
 
-    /// An eager replay also installs writes below the watermark.
-    fn may_leave_installs_late(&mut self, shard: &Services) -> bool {
-        let since = *self.only_installs_since.get_or_insert(shard.now);
-        shard.now - since >= shard.config.patience_for_installs
-            && !shard.cache.is_replay_eager()
-            && self.installs.may_be_late()
-            && Shortcut::LateInstalls.is_on()
-    }
-
     fn finish(&mut self, shard: &mut Services) {
         let has_all =
             self.have_all_dealt || self.has_dealt && planted!(replay_ends_before_the_deal);
-        if has_all && (self.installs.is_empty() || self.may_leave_installs_late(shard)) {
+        if has_all && (self.installs_in_flight == 0 || planted!(replay_ends_before_its_installs)) {
             self.is_running = false;
-            mark!(replay_leaves_installs_late, !self.installs.is_empty());
-            if !planted!(late_write_not_declared) {
-                shard.cache.declare_unclaimed_writes(&Vec::from_iter(self.installs.trees()));
-            }
             for (TransactionId { node, number }, timestamp) in std::mem::take(&mut self.found) {
                 shard.send(node, Message::Logged { transaction: number, timestamp });
             }

@@ -243,11 +243,17 @@ impl Shard {
             life.storage.handle_tick(now);
             life.live.note_space(!life.storage.is_out_of_space());
             life.live.note_room(life.storage.room_in_log());
+            life.live.note_lost_pages(life.storage.lost_pages());
             life.live.handle_tick(now);
             // Its log would take no DROP either. The recovery leaves that entry out, and starts a new log.
             if life.live.is_log_stuck_for_space() && life.storage.reach(now) == Reach::Prompt {
                 tracing::warn!("the stores have no space for a commit; giving up this incarnation");
                 self.give_up(now, Report::OutOfSpace);
+            } else if life.live.cache().wants_new_era() {
+                tracing::warn!(
+                    "a lost page is back; giving up this incarnation, for a replay onto it"
+                );
+                self.give_up(now, Report::PageIsBack);
             }
         }
         self.pass_commands(now);

@@ -510,6 +510,15 @@ impl Transactions {
 
     /// Acknowledges the commits that closed table locks, now that every shard will look at the catalog.
     pub fn finish_recovery(&mut self, shard: &mut Services) {
+        // One that holds a row would write it without asking.
+        self.with_each(
+            |it| !it.held.is_empty() && !planted!(holder_outlives_quarantine),
+            |it| {
+                if it.held.iter().any(|(row, _)| shard.cache.is_quarantined(row.tree)) {
+                    it.fail(shard, EngineError::PageLost);
+                }
+            },
+        );
         let is_recovering = |it: &Transaction| matches!(&it.work, Work::Committing(it) if it.stage == Stage::Recovering);
         self.with_each(is_recovering, |transaction| {
             transaction.work = Work::Idle;

@@ -406,6 +406,7 @@ pub fn error_of(outcome: &Outcome) -> EngineError {
         Outcome::SnapshotTooOld => EngineError::SnapshotTooOld,
         Outcome::WrongGuess => EngineError::WrongGuess,
         Outcome::TreeDropped => EngineError::TreeDropped,
+        Outcome::PageLost => EngineError::PageLost,
         Outcome::Changed { .. } => EngineError::ReadsChanged,
         Outcome::Cancelled => EngineError::Cancelled,
         other => unreachable!("{other:?} answers another kind of operation"),

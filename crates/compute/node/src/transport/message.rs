@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::control::View;
-use tidepool_base::{Timestamp, TransactionId, TreeId};
+use tidepool_base::{PageId, Timestamp, TransactionId, TreeId};
 use tidepool_btree::Horizon;
 use tidepool_cache::{
     Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait, WaiverVotes,
@@ -84,6 +84,8 @@ pub enum Message {
     },
     /// Comes before [`Barrier::Listed`], if logs are to be replayed.
     Custody(Box<Custody>),
+    /// From a shard that is closed, and has operations waiting for a page which the stores have lost.
+    PageLost(PageId),
     /// From a shard that leaves. The answer shows that all its earlier messages have been handled.
     Ping,
     Pong,

@@ -44,6 +44,8 @@ pub struct Cluster {
     /// So are the reads of this tree, and the writes of pages until they are as urgent as this.
     pub unreadable: Option<TreeId>,
     pub least_urgency: Urgency,
+    /// Its reads are kept waiting too, and their nodes are told why.
+    pub lost: Option<PageId>,
     hastened: BTreeMap<PageId, Urgency>,
     /// What the nodes are told.
     pub stores_are_full: bool,
@@ -79,6 +81,7 @@ impl Cluster {
             dropped: BTreeSet::new(),
             stalled_logs: Vec::new(),
             unreadable: None,
+            lost: None,
             least_urgency: Urgency::Routine,
             hastened: BTreeMap::new(),
             stores_are_full: false,
@@ -111,13 +114,7 @@ impl Cluster {
                 *from != number || !matches!(it, WritePage { .. } | ReadPage { .. })
             });
         }
-        for number in born.into_iter().map(Incarnation) {
-            let mut node =
-                LiveShard::new(self.config.clone(), number, Box::new(NoPrograms), self.now);
-            let until = self.now + LEASE;
-            node.handle_control(self.now, ControlEvent::Lease { until });
-            self.nodes.insert(number, node);
-        }
+        born.into_iter().for_each(|number| self.add_node(Incarnation(number)));
         self.view.epoch = Epoch(self.view.epoch.0 + 1);
         self.view.era = self.view.epoch;
         self.view.members = self.nodes.keys().copied().map(member).collect();
@@ -127,6 +124,20 @@ impl Cluster {
         for node in self.nodes.values_mut() {
             node.handle_control(self.now, ControlEvent::View(self.view.clone()));
         }
+    }
+
+    /// Without a recovery.
+    pub fn join(&mut self, number: u32) {
+        self.add_node(Incarnation(number));
+        self.view.members.push(member(Incarnation(number)));
+        self.start_epoch();
+        self.rest();
+    }
+
+    fn add_node(&mut self, number: Incarnation) {
+        let mut node = LiveShard::new(self.config.clone(), number, Box::new(NoPrograms), self.now);
+        node.handle_control(self.now, ControlEvent::Lease { until: self.now + LEASE });
+        self.nodes.insert(number, node);
     }
 
     /// Begins another epoch of the same era, as a node does that joins or leaves.
@@ -190,6 +201,7 @@ impl Cluster {
         for (&from, node) in &mut self.nodes {
             let began = Instant::now();
             node.note_space(!self.stores_are_full);
+            node.note_lost_pages(self.lost.into_iter());
             node.handle_tick(self.now);
             node.switch().transmit(self.now, |frame| {
                 match self.slow_link == Some((from.0, frame.to.0)) {
@@ -227,7 +239,9 @@ impl Cluster {
             StorageCommand::Append { .. } | StorageCommand::SetAside { .. } => {
                 self.stalled_logs.contains(&from.0)
             }
-            StorageCommand::ReadPage { page } => self.unreadable == Some(page.tree),
+            StorageCommand::ReadPage { page } => {
+                self.unreadable == Some(page.tree) || self.lost == Some(*page)
+            }
             StorageCommand::WritePage { page, .. } => {
                 self.hastened.remove(page).unwrap_or_default() < self.least_urgency
             }

@@ -101,6 +101,33 @@ fn an_heir_takes_the_pending_writes_of_a_retired_leaf() {
     assert_eq!(sum_at_the_end(), 0);
 }
 
+/// The heir is loaded, takes a later deletion of its own and is pruned, all before it absorbs the leaves on its right again.
+/// The keeper's drain is held up meanwhile. If another node then dies, an eager replay meets the pruned heir.
+#[test]
+fn an_heir_that_was_pruned_still_takes_the_pending_writes_of_a_retired_leaf() {
+    let value_at_the_end = |dies_again: bool| {
+        let lazily = switched_on();
+        let mut cluster = start(3, |config| config.cache.drain_delay = Duration::from_secs(2));
+        cluster.commit(1, (35..65).map(delete));
+        cluster.step_until(|it| it.count(|it| it.cache.leaves_retired) > 0);
+        cluster.rest();
+        cluster.commit(1, [put(50, 2)]);
+        cluster.commit(1, (26..35).map(delete));
+        cluster.rest();
+        cluster.replace(&[3], []);
+        assert_eq!(cluster.read_latest(1, 34), None);
+        (0..2).for_each(|_| cluster.rest());
+        drop(lazily);
+        if dies_again {
+            cluster.replace(&[1], []);
+        }
+        cluster.read_latest(2, 50)
+    };
+    assert_eq!([false, true].map(value_at_the_end), [Some(2); 2]);
+    let _bug = Planted::new("heir_forgets_past_pending_writes");
+    assert_eq!([false, true].map(value_at_the_end), [None; 2]);
+}
+
 #[test]
 fn a_cached_page_gets_a_dead_writers_last_commit_before_anyone_opens() {
     let _lazily = switched_on();

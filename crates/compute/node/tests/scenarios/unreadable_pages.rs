@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidepool_base::{TransactionId, TreeId};
 use tidepool_protocol::{EngineError, LockMode, Reply, Request, RowKey, WaitPolicy};
 
-use crate::cluster::{Cluster, commit, key, lock, put};
+use crate::cluster::{Cluster, TREE, commit, key, lock, put};
 
 const UNREADABLE: TreeId = TreeId(2);
 
@@ -88,4 +88,24 @@ fn a_wait_for_a_lock_still_has_no_bound() {
     (0..20).for_each(|_| cluster.rest());
     cluster.end(holder);
     assert!(matches!(cluster.answer(waiter), Ok(Reply::Locked(_))));
+}
+
+#[test]
+fn a_lock_on_a_page_that_cannot_be_read_does_not_keep_the_cluster_closed() {
+    let mut cluster = Cluster::start(4, |_| {});
+    cluster.commit(1, [put(50, 0)]);
+    cluster.rest();
+    let holder = cluster.begin(2);
+    assert!(cluster.ask(holder, lock(50, LockMode::Update, WaitPolicy::Wait)).is_ok());
+    cluster.unreadable = Some(TREE);
+    cluster.start_replacing(&[4], []);
+    (0..25).for_each(|_| cluster.rest());
+    cluster.commit(3, [tidepool_protocol::Write { row: unreadable_row(), ..put(0, 0) }]);
+    assert!(cluster.ask(holder, commit([put(50, 7)])).is_err());
+    cluster.end(holder);
+
+    cluster.unreadable = None;
+    cluster.commit(1, [put(50, 2)]);
+    cluster.rest();
+    assert!(!cluster.has_locks());
 }

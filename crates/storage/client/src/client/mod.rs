@@ -25,7 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidepool_base::storage::{StorageCommand, StorageEvent, Urgency};
-use tidepool_base::{Incarnation, Moment};
+use tidepool_base::{Incarnation, Moment, PageId};
 
 use self::broadcast::Broadcast;
 use self::channel::Channel;
@@ -237,6 +237,14 @@ impl QuorumClient {
                 }
             }
         }
+    }
+
+    /// Those whose reads can't end unless some disk comes back, or their tree is dropped.
+    pub fn lost_pages(&self) -> impl Iterator<Item = PageId> {
+        self.tasks.values().filter_map(|task| match &task.operation {
+            Operation::ReadPage(reading) if reading.is_lost() => Some(reading.page),
+            _ => None,
+        })
     }
 
     pub fn wants_flush(&self) -> bool {

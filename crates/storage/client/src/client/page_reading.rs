@@ -117,6 +117,15 @@ impl PageReading {
         Step::Ask(again)
     }
 
+    /// Whether all have answered, and a quorum has lost a version that no one can send.
+    pub fn is_lost(&self) -> bool {
+        let answers = || self.copies.iter().flatten();
+        let readable = answers().filter(|copy| !matches!(copy, PageCopy::Lost(_)));
+        let newest = readable.filter_map(version_of).max();
+        answers().count() == COPIES
+            && answers().filter(|copy| version_of(copy) > newest).count() > COPIES / 2
+    }
+
     pub fn void(&mut self, seat: Seat) {
         self.copies[seat] = None;
         self.asked.set(seat, true);

@@ -57,6 +57,7 @@ fn is_justified(
         (EngineError::DiskFull, Request::Commit(_)) => {
             is_stormy && history.lacks_space(call.answered)
         }
+        (EngineError::PageLost, _) => history.page_lost_at.is_some_and(|time| time < call.answered),
         _ => false,
     }
 }

@@ -44,6 +44,9 @@ pub enum Ambush {
     HandoverToTheDead,
     /// See `waivers.rs`. It is gentle, but for a storm.
     Recall,
+    /// See `replays.rs`.
+    RefillEmptiedRange,
+    LosePage,
     /// These two are for clients that speak SQL. See `sql/ambush.rs`.
     StrandChain,
     OutstayInSql,
@@ -82,6 +85,9 @@ impl Client {
                 Ambush::SlowHandover => transaction.hand_over_slowly(false).await,
                 Ambush::HandoverToTheDead => transaction.hand_over_slowly(true).await,
                 Ambush::Recall => transaction.client.recall_in_every_way().await,
+                Ambush::RefillEmptiedRange | Ambush::LosePage => {
+                    unreachable!("it outlives its node")
+                }
                 Ambush::StrandChain | Ambush::OutstayInSql | Ambush::WakeFrozen => {
                     unreachable!("it takes SQL")
                 }

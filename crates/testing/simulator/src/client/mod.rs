@@ -7,6 +7,7 @@ mod chains;
 mod handover;
 mod jobs;
 mod overtake;
+mod replays;
 pub mod schema;
 mod transaction;
 mod undercut;

@@ -224,6 +224,10 @@ impl Program for FullNode {
                 self.threads.iter_mut().for_each(|it| it.ticks_behind = self.random.between(0..=6));
                 self.supervisor.surrender(now);
             }
+            Input::PageLost(page) => {
+                let shards = self.threads.iter_mut().filter_map(|it| it.shard.live_mut());
+                shards.for_each(|shard| shard.note_lost_pages([page].into_iter()));
+            }
             Input::Packet(from, packet) => self.handle_packet(now, from, packet),
             Input::Answer(..) => unreachable!("only the ideal stack answers so"),
         }

@@ -83,15 +83,8 @@ impl IdealNode {
             }
             (
                 Answer::Storage(StorageEvent::Fenced) | Answer::Control(ControlEvent::Removed),
-                Some(node),
-            ) => {
-                node.abandon();
-                self.unconfirmed.end_life(node, now);
-                self.outputs.extend(std::iter::from_fn(|| node.poll_ready()).map(Output::Ready));
-                self.abandoned.extend(self.node.take().map(|node| (to, node)));
-                self.wishes.clear();
-                self.attempt = self.attempt.wrapping_add(1);
-            }
+                Some(_),
+            ) => self.end_life(now),
             (Answer::Storage(event), Some(node)) => {
                 self.outputs.push_back(Output::Event(to, event.clone()));
                 node.handle_storage(now, event);
@@ -110,6 +103,16 @@ impl IdealNode {
         }
     }
 
+    fn end_life(&mut self, now: Moment) {
+        let Some(mut node) = self.node.take() else { return };
+        node.abandon();
+        self.unconfirmed.end_life(&node, now);
+        self.outputs.extend(std::iter::from_fn(|| node.poll_ready()).map(Output::Ready));
+        self.abandoned.insert(node.incarnation(), node);
+        self.wishes.clear();
+        self.attempt = self.attempt.wrapping_add(1);
+    }
+
     fn renew(&mut self, now: Moment) {
         let commands = self.wishes.clone();
         self.wishes.retain(|wish| !matches!(wish, ControlCommand::Suspect { .. }));
@@ -126,6 +129,8 @@ impl Program for IdealNode {
         self.is_leaving |= matches!(input, Input::Leave);
         match (input, &mut self.node) {
             (Input::Answer(to, answer), _) => self.handle_answer(now, to, answer),
+            (Input::Tick, Some(node)) if node.cache().wants_new_era() => self.end_life(now),
+            (Input::PageLost(page), Some(node)) => node.note_lost_pages([page].into_iter()),
             (Input::Tick, Some(node)) => node.handle_tick(now),
             (Input::Flush, Some(node)) => node.flush(now),
             (Input::Leave, Some(node)) => node.start_leaving(now),

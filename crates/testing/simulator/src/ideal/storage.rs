@@ -25,6 +25,8 @@ pub struct Storage {
     fences: BTreeSet<(Incarnation, Incarnation)>,
     /// While set, the stores renew leases but finish no reads or writes.
     pub stalled: bool,
+    /// Its reads wait.
+    pub lost: Option<PageId>,
 }
 
 #[derive(Default)]
@@ -106,7 +108,9 @@ impl World {
         if !self.is_running(caller) && self.random.percent(lost_percent) {
             return;
         }
-        if self.ideal_storage.stalled || self.network.is_cut(route_from(caller.process)) {
+        let is_lost = matches!(step, Step::Arrive(StorageCommand::ReadPage { page }) if self.ideal_storage.lost == Some(page));
+        if self.ideal_storage.stalled || is_lost || self.network.is_cut(route_from(caller.process))
+        {
             return self.retry_later(IdealEvent::Storage(caller, step));
         }
         let event = if self.ideal_storage.refuses(caller.incarnation, &step) {

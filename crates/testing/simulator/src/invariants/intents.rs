@@ -45,19 +45,31 @@ impl Outcomes {
 
     /// `None` while its writer has no outcome. Then the commit's timestamp, if any of its writes counts.
     pub(super) fn of(&self, intent: &Intent<'_>) -> Option<Option<Timestamp>> {
+        self.by_writer.get(&intent.writer)?;
+        Some(self.write_of(intent).map(|(committed, _)| committed))
+    }
+
+    /// What the intent comes to, and when.
+    pub(super) fn write_of(&self, intent: &Intent<'_>) -> Option<(Timestamp, Change)> {
         let (committed, undone) = self.by_writer.get(&intent.writer)?;
-        Some(intent.last_write(Step::MAX, undone).map(|_| *committed))
+        Some((*committed, intent.last_write(Step::MAX, undone)?.into()))
     }
 }
 
 impl World {
-    /// A writer has one outcome, and nothing else is committed at a key between an intent that counts and its commit.
-    pub(crate) fn check_intents(&self) -> Verdict {
+    /// In order.
+    pub(super) fn durable_records(&self) -> Vec<&Record> {
         let entries =
             self.history.logs.values().flat_map(|log| &log.entries[..log.durable_end as usize]);
         let mut records = Vec::from_iter(entries.flat_map(|entry| &entry.records));
         records.sort_unstable_by_key(|record| record.timestamp);
-        let (now, mut outcomes) = (self.now(), Outcomes::default());
+        records
+    }
+
+    /// A writer has one outcome, and nothing else is committed at a key between an intent that counts and its commit.
+    pub(crate) fn check_intents(&self) -> Verdict {
+        let (now, records, mut outcomes) =
+            (self.now(), self.durable_records(), Outcomes::default());
         for record in &records {
             require!(
                 outcomes.follow(record),

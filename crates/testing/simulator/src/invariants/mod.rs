@@ -7,6 +7,7 @@ mod logs;
 mod membership;
 mod ownership;
 mod pages;
+mod repeats;
 mod retirement;
 
 use tidepool_base::storage::{PageWrite, StorageCommand, StorageEvent};

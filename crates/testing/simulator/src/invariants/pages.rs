@@ -155,7 +155,7 @@ impl StoredPages {
         self.in_doubt.contains_key(&page)
     }
 
-    pub(super) fn is_retired(&self, page: PageId) -> bool {
+    pub fn is_retired(&self, page: PageId) -> bool {
         let stored = self.acknowledged.get(&page).and_then(|bytes| Page::from_stored(bytes).ok());
         stored.is_some_and(|page| page.retired().is_some())
     }

@@ -151,6 +151,10 @@ impl Client {
     }
 
     pub(in crate::sql) async fn check_shelves(&mut self) -> Result {
+        // A sample meets intents, and comes by another way than a read.
+        if self.random.percent(30) {
+            self.query("analyze stock").await?;
+        }
         for shelf in 1..=SHELVES as i64 {
             let [committed, by_table, by_index] = self.digests(shelf).await?;
             self.require(by_table == committed, "atomic", || {

@@ -1,0 +1,148 @@
+//! Ambushes for a replay. Each fills a tree of its own, brings that into a rare state, and kills nodes that have its pages.
+//!
+//! Their client belongs to no process, and has accomplices make its requests.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidepool_base::{Change, Field, PageId, TreeId};
+use tidepool_txn::{Commit, Premise, Request, Write};
+
+use super::Client;
+use super::ambush::{await_eviction, until};
+use super::transaction::Stop;
+use crate::program::ANY_THREAD;
+use crate::time::millis;
+use crate::world::{Input, World};
+
+/// About three fit on a leaf.
+const ROWS: usize = 30;
+
+impl Client {
+    /// A row goes into the range of retired leaves, and later their heir deletes one of its own. The heir is stored with
+    /// neither, and after the death it is read well before that range is.
+    pub async fn refill_emptied_range(mut self) -> Result<(), Stop> {
+        let (world, tree) = (self.world.clone(), self.fill_new_tree().await?);
+        let pages = world.with(|world| world.pages_of(tree));
+        self.write_rows(tree, 6..ROWS - 6, false).await;
+        until(&world, |world| pages.iter().any(|it| world.stored_pages.is_retired(it.1))).await;
+        self.write_rows(tree, ROWS / 2..ROWS / 2 + 1, true).await;
+        self.write_rows(tree, 5..6, false).await;
+        let running = world.with(|world| world.running_nodes());
+        running.iter().for_each(|&process| world.with(|world| world.crash_node(process)));
+        running.iter().for_each(|&process| world.boot_node(process));
+        self.await_service().await;
+        self.read_row(tree, 5).await;
+        world.sleep(self.random.millis(300..=800)).await;
+        self.read_row(tree, ROWS / 2).await;
+        Ok(())
+    }
+
+    /// The stores say that a page with a logged write is lost, and later have it after all.
+    pub async fn lose_page(mut self) -> Result<(), Stop> {
+        let (world, tree) = (self.world.clone(), self.fill_new_tree().await?);
+        world.sleep(self.random.millis(0..=2500)).await;
+        for _ in 0..8 {
+            let number = self.random.below(ROWS + 5);
+            let is_put = self.random.percent(50);
+            self.write_rows(tree, number..number + 1, is_put).await;
+        }
+        let pages = world.with(|world| world.pages_of(tree));
+        let (_, page) = self.random.pick_any(&pages).ok_or(Stop::GaveUp)?;
+        let (keeper, time) = (world.clone(), self.random.millis(1500..=3500));
+        world.spawn(None, async move {
+            let end = keeper.now() + time;
+            keeper.with(|world| world.history.page_lost_at = Some(world.now()));
+            keeper.with(|world| world.ideal_storage.lost = Some(page));
+            while keeper.now() < end {
+                keeper.with(|world| world.tell_of_lost_page(page));
+                keeper.sleep(Duration::from_micros(500)).await;
+            }
+            keeper.with(|world| world.ideal_storage.lost = None);
+        });
+        let victim = self.kill_an_owner(tree).await?;
+        world.sleep(self.random.up_to(millis(300))).await;
+        world.boot_node(victim);
+        for _ in 0..8 {
+            world.sleep(self.random.up_to(time / 4)).await;
+            let number = self.random.below(ROWS + 5);
+            match self.random.percent(50) {
+                true => self.read_row(tree, number).await,
+                false => self.write_rows(tree, number..number + 1, true).await,
+            }
+        }
+        world.sleep(time).await;
+        Ok(())
+    }
+
+    async fn fill_new_tree(&mut self) -> Result<TreeId, Stop> {
+        let tree =
+            self.world.with(|world| world.engine(self.process, |it, _| it.new_tree(ANY_THREAD)));
+        let tree = tree.ok_or(Stop::GaveUp)?.map_err(Stop::Failed)?;
+        self.write_rows(tree, 0..ROWS, true).await;
+        self.world.sleep(millis(100)).await;
+        Ok(tree)
+    }
+
+    async fn write_rows(&mut self, tree: TreeId, numbers: Range<usize>, is_put: bool) {
+        let filler = vec![b'#'; self.world.with(|world| world.shape.node.cache.page_bytes) / 4];
+        let write = |number| {
+            let change = match is_put {
+                true => Change::Put(self.workload.row(&mut self.random, &[Field::Bytes(&filler)])),
+                false => Change::Delete,
+            };
+            Write { row: self.workload.key(tree, &[number]), change, claim: Premise::Any }
+        };
+        let writes = numbers.map(write).collect();
+        self.have_asked(Request::Commit(Commit { writes, ..Commit::default() })).await;
+    }
+
+    async fn read_row(&mut self, tree: TreeId, number: usize) {
+        self.have_asked(Request::ReadLatest(self.workload.key(tree, &[number]))).await;
+    }
+
+    async fn have_asked(&mut self, request: Request) {
+        let nodes = self.world.with(|world| world.staying_nodes());
+        if let Some(process) = self.random.pick_any(&nodes) {
+            self.world.join(&[self.accomplice_asks(process, request)]).await;
+        }
+    }
+
+    async fn await_service(&self) {
+        let serves = |world: &mut World, process| {
+            world.engine(process, |it, now| it.waiting_for(now)) == Some(None)
+        };
+        until(&self.world, |world| world.staying_nodes().into_iter().all(|it| serves(world, it)))
+            .await;
+    }
+
+    /// Returns its process.
+    async fn kill_an_owner(&mut self, tree: TreeId) -> Result<usize, Stop> {
+        let pages = self.world.with(|world| world.pages_of(tree));
+        let (owner, _) = self.random.pick_any(&pages).ok_or(Stop::GaveUp)?;
+        let victim = self.world.with(|world| world.incarnation_in(owner)).ok_or(Stop::GaveUp)?;
+        self.world.with(|world| world.crash_node(owner));
+        await_eviction(&self.world, victim).await;
+        Ok(owner)
+    }
+}
+
+impl World {
+    /// Each with the process of its owner.
+    fn pages_of(&self, tree: TreeId) -> Vec<(usize, PageId)> {
+        let mut pages = Vec::new();
+        for (process, node) in self.nodes.iter().enumerate() {
+            let held = node.shards().into_iter().flat_map(|shard| shard.held_pages());
+            let owned = held.filter(|it| it.page.tree == tree && !it.is_copy);
+            pages.extend(owned.map(|it| (process, it.page)));
+        }
+        pages
+    }
+
+    /// Real stores answer the read all the same, so there the page is back at once.
+    fn tell_of_lost_page(&mut self, page: PageId) {
+        for process in self.running_nodes() {
+            self.deliver(process, Input::PageLost(page));
+        }
+    }
+}
