@@ -46,3 +46,5 @@ Not tried by that engineer: buckets, keys, spares, full disks, streaming consume
 - Slots don't outlast a lost site, and a slot that is far behind holds a step-down up.
 - A site that was deposed needs a new cluster, even if it has no commit of its own.
 - A sequence with few values left can't skip all that the lost site may have drawn.
+
+The paths beside the planned one were mended [later](closing-a-replaced-site.md).

@@ -283,6 +283,26 @@ impl Operator {
         futures_util::future::try_join_all(telling).await.map(|_: Vec<()>| ())
     }
 
+    /// Has the nodes that it reaches take no writes until they are cleared again.
+    pub async fn withhold(&self) -> Result<(), ServerError> {
+        self.tell_nodes(Task::Withhold).await.map(|_: Vec<()>| ())
+    }
+
+    /// The nodes give out no earlier time of day from now on. Returns the latest that they have given out.
+    pub async fn share_time(&self, time: i64) -> Result<i64, ServerError> {
+        Ok(self.tell_nodes(Task::ShareTime(time)).await?.into_iter().fold(time, Ord::max))
+    }
+
+    /// The answers of those that give one.
+    async fn tell_nodes<Answer: DeserializeOwned>(
+        &self,
+        task: Task,
+    ) -> Result<Vec<Answer>, ServerError> {
+        let members = self.view_of_nodes().await?.members;
+        let telling = members.iter().map(|it| self.ask(it, task.clone(), READ_PATIENCE));
+        Ok(futures_util::future::join_all(telling).await.into_iter().flatten().collect())
+    }
+
     /// See [`Luggage::weigh`].
     pub async fn weigh_slots(&self) -> Result<Option<(u64, String)>, ServerError> {
         self.ask_any(Task::WeighSlots).await

@@ -66,6 +66,10 @@ pub(crate) enum Task {
     PackSlots,
     /// `()`
     UnpackSlots(Arc<Luggage>, Arrival),
+    /// `()`. Another site has claimed the place. The last release hangs up, so nothing may wait for this or the next.
+    Withhold,
+    /// `i64`, the later of that time of day and the latest that SQL has read.
+    ShareTime(i64),
 }
 
 /// What `backup --follow` keeps telling every node.

@@ -141,7 +141,11 @@ pub struct StepDown {
 
 impl StepDown {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        block_on(tidepool_backup::step_down(self.cluster.find()?))?;
+        if !block_on(tidepool_backup::step_down(self.cluster.find()?))? {
+            println!("Stepped down earlier. The repository has every commit of this site.");
+            println!("The other site may have been promoted since.");
+            return Ok(ExitCode::SUCCESS);
+        }
         println!("Stepped down. The repository has every commit, and this site is a standby.");
         println!("No site takes writes until you run `tidepool promote --from REPOSITORY` at one.");
         Ok(ExitCode::SUCCESS)

@@ -36,6 +36,8 @@ const MOST_SWEPT: usize = 4096;
 const IDS_PER_SECOND: u64 = 1 << 20;
 /// For a clock that is behind.
 const LEAST_SKIP: u64 = 1 << 36;
+/// So that a stray file in a repository can't use the ids up.
+const MOST_TAKEOVERS: u64 = 1 << 16;
 
 pub(crate) struct Floor {
     pub id: u64,
@@ -86,14 +88,17 @@ pub fn keys_of_transaction_ids() -> [RowKey; 2] {
 }
 
 /// The changes by which a copy gives no id that its source gave after it was made. `clock` counts from 1970.
+/// The source may have made a skip of its own in each of its `takeovers`.
 pub fn skip_transaction_ids(
     [counter, floor]: [Option<Row>; 2],
     clock: Duration,
+    takeovers: u64,
 ) -> Result<[(RowKey, Change); 2]> {
     let mut counter = Counter::decode(&ids(), counter)?;
     let start = counter.position.last_value as u64 + u64::from(counter.position.is_called);
     // The low half of an id is an `xid`, of which the first three are special.
-    let end = (start + LEAST_SKIP).max(clock.as_secs() * IDS_PER_SECOND) | 3;
+    let least = (start + LEAST_SKIP).max(clock.as_secs() * IDS_PER_SECOND);
+    let end = (least + takeovers.min(MOST_TAKEOVERS) * LEAST_SKIP) | 3;
     counter.position = SequencePosition { last_value: end as i64, is_called: false };
     let mut floor = floor.as_ref().and_then(Floor::of).unwrap_or(Floor::at(start));
     floor.known_from.get_or_insert(start);

@@ -44,13 +44,7 @@ impl Session {
     /// Begins the engine's transaction unless it has begun. `first` may make it speculate.
     pub(crate) async fn begin(&mut self, first: Option<&Rc<Parsed>>) -> Result<()> {
         if self.transaction.is_none() {
-            let engine = self.thread.catalog.engine().clone();
-            let interrupt = self.alarm.interrupt.clone();
-            let transaction =
-                Transaction::begin_with(engine, self.block.modes.isolation, interrupt)?;
-            if self.standby_read_by.is_some_and(|it| it != transaction.id().node) {
-                Box::pin(self.confirm_whether_standby()).await?;
-            }
+            let transaction = self.new_transaction(self.block.modes.isolation).await?;
             self.gate.admit(&transaction);
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
@@ -75,6 +69,9 @@ impl Session {
 
     /// Readies the transaction for a statement that reads or writes.
     pub(crate) async fn begin_query(&mut self, statement: &Rc<Parsed>) -> Result<()> {
+        if self.transaction.is_some() {
+            self.check_role().await?;
+        }
         if !self.block.has_queried {
             self.begin(Some(statement)).await?;
             self.block.has_queried = true;
@@ -196,8 +193,11 @@ impl Session {
             }
         };
         if let Some(transaction) = &self.transaction {
-            self.patiently(Session::vouch_for_locks).await?;
             let has_work = self.has_work_to_commit();
+            if has_work {
+                self.check_role().await?;
+            }
+            self.patiently(Session::vouch_for_locks).await?;
             self.catalog.commit(transaction).await?;
             if has_work {
                 self.client.note_commit();

@@ -56,8 +56,8 @@ restorable! {
         kept {
             thread: Rc<ThreadSessions>,
             login: Login,
-            /// The shard's incarnation when it last read whether this is a standby. A worker goes by its leader.
-            standby_read_by: Option<tidepool_base::Incarnation>,
+            /// How many doubts its node had had when it last read whether this is a standby. A worker goes by its leader.
+            settled_doubts: std::cell::Cell<Option<u64>>,
             gate: Rc<Gate>,
             attempt: Attempt,
             /// A second run is for the same.
@@ -184,7 +184,7 @@ impl Session {
             client,
             settings: Settings::new(catalog.clone(), &login.role, thread.node.limit),
             login,
-            standby_read_by: None,
+            settled_doubts: None.into(),
             alarm,
             advisory: AdvisoryLocks::new(activity.clone()),
             activity,

@@ -41,6 +41,8 @@ pub struct NodeSessions {
     pub(crate) registered: Mutex<BTreeMap<i32, Registered>>,
     /// Counts the calls of [`Self::end_stale`].
     pub(crate) standby_reviews: AtomicU64,
+    /// Counts the calls of [`Self::doubt_role`].
+    pub(crate) role_doubts: AtomicU64,
     pub(crate) clearance: Mutex<crate::Clearance>,
     first_process_id: AtomicI32,
     pub(crate) signals_in_flight: Semaphore,
@@ -71,6 +73,7 @@ impl NodeSessions {
             registered: Mutex::default(),
             workers: Mutex::default(),
             standby_reviews: AtomicU64::new(0),
+            role_doubts: AtomicU64::new(0),
             clearance: Mutex::default(),
             gauge: Arc::default(),
             inbox: Arc::default(),

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidepool_catalog::{Catalog, Column, ObjectId, VirtualSource, VirtualTable};
 use tidepool_query::Host;
 use tidepool_txn::prepared::{Heading, Label};
-use tidepool_txn::{Engine, Isolation, Transaction, list_prepared};
+use tidepool_txn::{Engine, Isolation, list_prepared};
 use tidepool_types::{Result, Type, Value, bail, sql_error};
 
 use crate::block::Phase;
@@ -68,6 +68,7 @@ impl Session {
         }
         self.portals.close_after(0);
         self.take_place_among_prepared().await?;
+        self.check_role().await?;
         self.patiently(Session::vouch_for_locks).await?;
         self.catalog
             .prepare(self.transaction(), name, self.binder.role(), crate::clock::now())
@@ -107,9 +108,7 @@ impl Session {
         } else if self.block.has_queried {
             bail!(ACTIVE_SQL_TRANSACTION, "{command} cannot be executed within a pipeline");
         }
-        let (engine, interrupt) =
-            (self.thread.catalog.engine().clone(), self.alarm.interrupt.clone());
-        let finisher = Transaction::begin_with(engine, Isolation::ReadCommitted, interrupt)?;
+        let finisher = self.new_transaction(Isolation::ReadCommitted).await?;
         let catalog = self.catalog.current().await?;
         let Some(prepared) = finisher.find_prepared(name).await? else {
             bail!(
@@ -118,6 +117,7 @@ impl Session {
             );
         };
         self.check_finisher(&catalog, prepared.label())?;
+        self.check_role().await?;
         self.catalog.finish_prepared(&finisher, prepared, commits).await?;
         self.request.note_finished(name);
         self.client.note_commit();

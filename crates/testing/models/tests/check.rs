@@ -328,7 +328,7 @@ fn the_spool_needs_each_safeguard() {
 }
 
 fn switchover(without: Option<switchover::Safeguard>) -> switchover::Switchover {
-    switchover::Switchover { without, commits: 2, closings: 2, terms: 2 }
+    switchover::Switchover { without, commits: 2, closings: 2, terms: 2, faults: 1 }
 }
 
 #[test]
@@ -339,7 +339,9 @@ fn a_switchover_is_safe() {
 #[test]
 fn a_switchover_needs_each_safeguard() {
     use switchover::Safeguard::*;
-    for safeguard in [EndWriters, SameClosing, Handover, OneClaim, ApplyAll, StartClosed] {
+    let of_switching = [EndWriters, SameClosing, Handover, OneClaim, ApplyAll, NewTerm];
+    let of_closing = [StartClosed, Lapse, AnyClaim, Withhold, SeriesTerm];
+    for safeguard in of_switching.into_iter().chain(of_closing) {
         expect_violation(safeguard, refute(switchover(Some(safeguard))));
     }
 }

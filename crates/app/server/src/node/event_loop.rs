@@ -119,7 +119,7 @@ async fn run(
         spawn_local(super::feed::keep(process.clone(), engine.clone()));
         spawn_local(super::spool::keep(process.clone(), engine.clone()));
         spawn_local(super::standby::review_at_each_join(process.clone(), engine.clone()));
-        spawn_local(super::clearance::obtain(process.clone(), engine.clone()));
+        spawn_local(super::clearance::keep(process.clone(), engine.clone()));
         spawn_local(super::standby::keep_reporting(process.clone(), engine.clone()));
         spawn_local(super::prepared::keep_watching(process.clone(), engine.clone()));
     }

@@ -156,7 +156,7 @@ pub fn run_node(
                 watcher.dismiss().await;
                 // A signal that has come meanwhile would be lost with this program.
                 let is_stopped = signals.next().now_or_never().is_some();
-                let is_cleared = node.clients.sessions().clearance() == Clearance::Given;
+                let is_cleared = node.is_cleared();
                 return Ok((!is_stopped).then(|| successor.with(heirloom, is_cleared)));
             }
             () = signals.next() => {}
@@ -215,7 +215,8 @@ impl Process {
             prefault: prefault::Prefault::default(),
             prepared: Mutex::default(),
             ways_back: Mutex::default(),
-            cleared_through: Mutex::default(),
+            standing: Mutex::new(clearance::Standing::new()),
+            doubted: Notify::new(),
             is_closed: Mutex::default(),
             spool: Mutex::default(),
             was_spool_idle: Mutex::default(),

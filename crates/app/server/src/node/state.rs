@@ -11,6 +11,7 @@ use tidepool_net::Secret;
 use tidepool_node::{LiveShard, Supervisor};
 use tokio::sync::{Notify, watch};
 
+use super::clearance::Standing;
 use super::followers::Followers;
 use super::hub::{Hub, Shared};
 use super::prefault::Prefault;
@@ -33,8 +34,9 @@ pub(super) struct Process {
     pub prefault: Prefault,
     pub prepared: Mutex<Census>,
     pub ways_back: Mutex<WaysBack>,
-    /// No other site had taken over when this epoch began.
-    pub cleared_through: Mutex<Option<tidepool_base::Epoch>>,
+    pub standing: Mutex<Standing>,
+    /// Whenever its clearance is taken away.
+    pub doubted: Notify,
     /// For the status: whether the site was stepping down or deposed at the last look.
     pub is_closed: Mutex<bool>,
     pub spool: Mutex<Gauges>,

@@ -57,6 +57,7 @@ impl Process {
 
     pub(super) async fn make_way(&self) {
         tracing::info!(connections = self.clients.connections(), "making way for another build");
+        self.standing.lock().expect_rollout();
         self.door_is_open.send_replace(false);
         self.supervisor.lock().stop_joining();
         self.clients.drain(TRANSACTION_GRACE).await;

@@ -107,9 +107,13 @@ impl Supervision {
         let mut supervisor = process.supervisor.lock();
         let lease_until = supervisor.lease_until();
         input(&mut supervisor, now());
+        process.note_lease(&supervisor);
         // A shard takes its lease with its next input. It is woken for that only if answers may be waiting.
         let mut is_urgent = now() + TICK >= lease_until;
         while let Some(notice) = supervisor.poll_notice() {
+            if matches!(notice, Notice::Joined(_)) {
+                process.clients.sessions().doubt_role();
+            }
             process.shared.bells.iter().for_each(|it| it.post(News::Notice(notice.clone())));
             has_notices = true;
             is_urgent |= !matches!(notice, Notice::Control(ControlEvent::Lease { .. }));

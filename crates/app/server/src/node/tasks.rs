@@ -10,7 +10,7 @@ use tidepool_catalog::{Errand, Inventory};
 use tidepool_feed::Luggage;
 use tidepool_net::Link;
 use tidepool_node::LiveShard;
-use tidepool_pgwire::{Clearance, Worker};
+use tidepool_pgwire::Worker;
 use tidepool_txn::intent::Uncommitted;
 use tidepool_txn::{Engine, EngineError, Scan};
 use tokio::time::sleep;
@@ -114,11 +114,14 @@ pub(super) async fn perform(
         }
         Task::EndWriters => reply_in_time(link, tasks.end_writers()).await,
         Task::Clear(epoch) => {
-            let cleared = &tasks.process.cleared_through;
-            let earlier = *cleared.lock();
-            *cleared.lock() = earlier.max(Some(epoch));
+            tasks.process.standing.lock().clear(epoch);
             reply(link, Ok(())).await
         }
+        Task::Withhold => {
+            tasks.process.hear_of_claim();
+            reply(link, Ok(())).await
+        }
+        Task::ShareTime(time) => reply(link, Ok(tasks.engine.order_time(time))).await,
         Task::WeighSlots => {
             reply_in_time(link, async { Ok(Luggage::weigh(&tasks.engine()?).await?) }).await
         }
@@ -130,9 +133,7 @@ pub(super) async fn perform(
             reply_in_time(link, async { Ok(luggage.unpack(&tasks.engine()?, arrival).await?) })
                 .await
         }
-        Task::IsCleared => {
-            reply(link, Ok(tasks.process.clients.sessions().clearance() == Clearance::Given)).await
-        }
+        Task::IsCleared => reply(link, Ok(tasks.process.is_cleared())).await,
         Task::PassOn(member, order) => {
             let Process { options, secret, .. } = &*tasks.process;
             let operator = Operator::with_secret(options.cluster.clone(), secret.clone());

@@ -10,7 +10,12 @@ use crate::archives::{clone_of, stop};
 use crate::start;
 
 /// Ends a command with the archive in `site`, and the key that is made of `letter`.
-fn with_key(cluster: &Cluster, arguments: &[&str], site: &Path, letter: Option<&str>) -> Command {
+pub fn with_key(
+    cluster: &Cluster,
+    arguments: &[&str],
+    site: &Path,
+    letter: Option<&str>,
+) -> Command {
     let mut command = cluster.tidepool(arguments);
     command.arg(site.join("archive"));
     if let Some(letter) = letter {

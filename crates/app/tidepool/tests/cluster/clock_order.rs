@@ -4,7 +4,7 @@ use tidepool_testbed::{Background, Cluster, eventually, postgres, rows};
 
 use crate::start;
 
-fn shift_clock(cluster: &Cluster, number: u16, seconds: &str) -> Background {
+pub fn shift_clock(cluster: &Cluster, number: u16, seconds: &str) -> Background {
     let name = &format!("node{number}");
     let in_folder = |folder: std::fs::DirEntry| folder.path().join("faketime/libfaketimeMT.so.1");
     let mut libraries = std::fs::read_dir("/usr/lib").unwrap().flatten().map(in_folder);

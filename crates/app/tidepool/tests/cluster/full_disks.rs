@@ -323,3 +323,34 @@ fn a_leader_that_can_write_nothing_makes_way_so_that_a_new_store_gets_slices() {
         stores().get(3).is_some_and(|store| store["log_slices"] != 0)
     });
 }
+
+#[test]
+fn a_full_paired_site_steps_down_opens_again_and_is_closed_by_a_failover() {
+    let (disks, second) = (SmallDisks::start("--nodes 1"), start("--nodes 1"));
+    let (first, archive) = (&disks.cluster, second.scratch().join("archive"));
+    let at = |site: &Cluster, line| {
+        let mut command = site.tidepool(&crate::words(line));
+        command.arg(&archive);
+        command
+    };
+    let [mut backup, _standby] =
+        [(first, "backup --follow --paired --to"), (&second, "standby --paired --from")].map(
+            |(site, line)| {
+                let mut tool = Background::start(&mut at(site, line));
+                tool.output_line();
+                tool
+            },
+        );
+    disks.fill(&mut first.connect(0));
+    eventually("it steps down", || {
+        disks.take_space();
+        first.tidepool(&["step-down"]).status().unwrap().success()
+    });
+    disks.take_space();
+    succeed(&mut at(first, "promote --from"));
+    assert_eq!(rows(&mut first.connect(0), "SELECT pg_is_in_recovery()"), ["f"]);
+    disks.take_space();
+    succeed(&mut at(&second, "promote --accept-loss --from"));
+    eventually("the backup has closed the site", || backup.has_ended());
+    assert_eq!(sqlstate(&mut first.connect(0), "DROP TABLE filler"), "25006");
+}

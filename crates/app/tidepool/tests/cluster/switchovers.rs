@@ -21,16 +21,16 @@ use crate::{Load, start, start_with_bank};
 
 const SCHEMA: &str = "CREATE TABLE payments (id int PRIMARY KEY, number serial UNIQUE);
     CREATE TABLE total (id int PRIMARY KEY, count int); INSERT INTO total VALUES (1, 0)";
-const PAYMENTS: &str = "SELECT id FROM payments ORDER BY 1";
+pub const PAYMENTS: &str = "SELECT id FROM payments ORDER BY 1";
 
-struct Pair {
-    sites: [Cluster; 2],
-    archive: PathBuf,
-    bucket: Option<Bucket>,
+pub struct Pair {
+    pub sites: [Cluster; 2],
+    pub archive: PathBuf,
+    pub bucket: Option<Bucket>,
 }
 
 impl Pair {
-    fn new(first: Cluster, second: Cluster, uses_bucket: bool) -> Pair {
+    pub fn new(first: Cluster, second: Cluster, uses_bucket: bool) -> Pair {
         rows(&mut first.connect(0), SCHEMA);
         let bucket = uses_bucket.then(|| Bucket::start(&second));
         let archive =
@@ -38,16 +38,16 @@ impl Pair {
         Pair { sites: [first, second], archive, bucket }
     }
 
-    fn small() -> Pair {
+    pub fn small() -> Pair {
         Pair::new(start("--nodes 1"), start("--nodes 1"), false)
     }
 
-    fn command(&self, site: usize, line: &str) -> Command {
+    pub fn command(&self, site: usize, line: &str) -> Command {
         self.command_on(&self.sites[site], line)
     }
 
     /// A line that ends in `--to` or `--from` gets the place.
-    fn command_on(&self, cluster: &Cluster, line: &str) -> Command {
+    pub fn command_on(&self, cluster: &Cluster, line: &str) -> Command {
         let mut command = cluster.tidepool(&crate::words(line));
         match &self.bucket {
             _ if !line.ends_with("--to") && !line.ends_with("--from") => {}
@@ -57,12 +57,12 @@ impl Pair {
         command
     }
 
-    fn tool(&self, site: usize) -> Background {
+    pub fn tool(&self, site: usize) -> Background {
         let line = ["backup --follow --paired --to", "standby --paired --from"][site];
         Background::start(&mut self.command(site, line))
     }
 
-    fn tools(&self) -> [Background; 2] {
+    pub fn tools(&self) -> [Background; 2] {
         [0, 1].map(|site| {
             let mut tool = self.tool(site);
             tool.output_line();
@@ -70,21 +70,21 @@ impl Pair {
         })
     }
 
-    fn switch_to(&self, site: usize) {
+    pub fn switch_to(&self, site: usize) {
         succeed(&mut self.command(1 - site, "step-down"));
         succeed(&mut self.command(site, "promote --from"));
     }
 
-    fn run(&self, site: usize, sql: &str) -> Vec<String> {
+    pub fn run(&self, site: usize, sql: &str) -> Vec<String> {
         rows(&mut self.sites[site].connect(0), sql)
     }
 
-    fn refusal(&self, site: usize, sql: &str) -> String {
+    pub fn refusal(&self, site: usize, sql: &str) -> String {
         sqlstate(&mut self.sites[site].connect(0), sql)
     }
 
     /// The nodes of a site that has just stepped down join again.
-    fn await_answer(&self, site: usize, sql: &str, expected: &[String]) {
+    pub fn await_answer(&self, site: usize, sql: &str, expected: &[String]) {
         eventually(sql, || {
             let answer =
                 self.sites[site].config(0).connect(NoTls).and_then(|mut it| it.simple_query(sql));
@@ -354,7 +354,7 @@ fn a_drill_on_an_unpaired_standby_never_closes_production() {
     assert_eq!(pair.run(0, &format!("INSERT INTO payments VALUES (2); {PAYMENTS}")), ["1", "2"]);
 }
 
-fn takes_writes(site: &Cluster) -> bool {
+pub fn takes_writes(site: &Cluster) -> bool {
     site.config(0)
         .connect(NoTls)
         .and_then(|mut it| it.batch_execute("UPDATE total SET id = id"))

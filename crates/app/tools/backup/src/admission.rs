@@ -24,7 +24,7 @@ pub(crate) async fn check_source(source: &Target, archive: &Archive) -> Result<C
         Some(_) => return Err(Error::IsCopying),
     };
     let cluster = match Pairing::through(source, archive).await? {
-        Some(pairing) => pairing.expect_no_successor(archive).await.map(|()| pairing.identity)?,
+        Some(pairing) => pairing.look_out(source, archive).await.map(|()| pairing.identity)?,
         None => source.cluster().await?,
     };
     // A series of the last release does not say whose it is, but none is of its own copy.
@@ -49,6 +49,10 @@ pub(crate) async fn check_history(
 ) -> Result<(), Error> {
     // In this order, because another backup may be adding to the place.
     let mut recent = history::recent(archive).await?;
+    if let Some(pairing) = Pairing::through(source, archive).await? {
+        pairing.look_out(source, archive).await?;
+        pairing.look_into(source, recent.iter().map(|it| &it.0)).await?;
+    }
     let (rows, mut own) = (source.read(RESTORE_STATE, history::range()).await?, History::default());
     rows.iter().for_each(|(key, row)| own.add(key, row));
     recent.retain(|(survey, _)| survey.is_complete());
@@ -146,9 +150,15 @@ async fn is_copy(operator: &Operator, own: &[Fingerprint], series: &Survey) -> b
             }
             own.iter().filter(is_newer).filter_map(|it| it.former_address.clone()).collect()
         }
-        _ => earlier.iter().map(|it| it.address.clone()).collect(),
+        _ => former_addresses(own, earlier),
     };
     Fingerprint::are_copies(own, earlier) || has_twins(operator, own, addresses).await
+}
+
+/// Where the cluster's `own` stores were. The machine of one that has been removed may serve anyone.
+pub(crate) fn former_addresses(own: &[Fingerprint], earlier: &[Fingerprint]) -> Vec<String> {
+    let kept = earlier.iter().filter(|it| own.iter().any(|own| own.store == it.store));
+    kept.map(|it| it.address.clone()).collect()
 }
 
 /// Whether other processes answer for most of the cluster's `own` stores. A few may have been left running when stores were moved.

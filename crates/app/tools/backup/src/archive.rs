@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::Note;
 use crate::moments::Clock;
+use crate::owner::Owner;
 use crate::pairing::Reign;
 use crate::volume::Volume;
 use crate::{Error, envelope};
@@ -137,6 +138,7 @@ pub(crate) struct Archive {
     key: Option<tidepool_net::Key>,
     /// If the place is a directory.
     volume: Option<Arc<Volume>>,
+    owner: Option<Owner>,
     /// Whether a write is tried again for as long as the place is out of reach or out of order.
     pub outlasts_outages: bool,
     /// The series that the operator has named, for when two clusters claim the place.
@@ -169,6 +171,7 @@ impl Archive {
                 for_puts: store.clone(),
                 store,
                 key,
+                owner: Owner::of(place.as_ref()),
                 volume: Some(Arc::new(Volume::of(&std::path::absolute(place)?))),
                 outlasts_outages: false,
                 chosen: None,
@@ -199,6 +202,7 @@ impl Archive {
             for_puts: Arc::new(PrefixStore::new(bucket.build()?, prefix)),
             key,
             volume: None,
+            owner: None,
             outlasts_outages: false,
             chosen: None,
             took_a_file: Arc::default(),
@@ -219,9 +223,9 @@ impl Archive {
     /// A *notice* is a small file beside the series, which needs no key. One of that name may be there already.
     pub async fn put_notice(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
         let bytes = envelope::seal(name, None, &[], contents);
-        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+        match self.put(&self.store, name.into(), bytes.into(), PutMode::Create).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-            outcome => Ok(outcome.map(drop)?),
+            outcome => Ok(outcome?),
         }
     }
 
@@ -319,7 +323,7 @@ impl Archive {
     ) -> Result<bool, Error> {
         let bytes = envelope::seal(name, self.key.as_ref(), &[], contents);
         let creating = async {
-            match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            match self.put(&self.store, name.into(), bytes.into(), PutMode::Create).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 outcome => Ok(outcome.map(|_| true)?),
             }
@@ -329,8 +333,27 @@ impl Archive {
 
     pub async fn replace_sealed(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
         let bytes = envelope::seal(name, self.key.as_ref(), &[], contents);
-        self.anchored(async { Ok(self.store.put(&name.into(), bytes.into()).await.map(drop)?) })
+        let replacing = self.put(&self.store, name.into(), bytes.into(), PutMode::Overwrite);
+        self.anchored(async { Ok(replacing.await?) }).await
+    }
+
+    /// Every file is written here.
+    async fn put(
+        &self,
+        store: &Arc<dyn ObjectStore>,
+        path: Path,
+        bytes: bytes::Bytes,
+        mode: PutMode,
+    ) -> object_store::Result<()> {
+        let store = store.clone();
+        let putting =
+            async move { store.put_opts(&path, bytes.into(), mode.into()).await.map(drop) };
+        let Some(owner) = self.owner else { return putting.await };
+        let store = "the directory, as its owner";
+        owner
+            .does(putting)
             .await
+            .map_err(|it| object_store::Error::Generic { store, source: it.into() })?
     }
 
     pub async fn delete_notice(&self, name: &str) -> Result<(), Error> {
@@ -515,13 +538,13 @@ impl Series {
 
     async fn put(&self, Sealed { path, bytes }: &Sealed) -> Result<(), Error> {
         let store = &self.archive.for_puts;
-        match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+        match self.archive.put(store, path.clone(), bytes.clone(), PutMode::Create).await {
             // A request is repeated if its answer was lost.
             Err(object_store::Error::AlreadyExists { .. }) => {
                 let is_own = store.get(path).await?.bytes().await? == bytes;
                 is_own.then_some(()).ok_or_else(|| Error::Rival(self.name.clone()))
             }
-            outcome => Ok(outcome.map(drop)?),
+            outcome => Ok(outcome?),
         }
     }
 
@@ -530,12 +553,14 @@ impl Series {
         let name = self.path(File::Log(segment));
         let (same, path) = (self.archive.get(&name).await?, Path::from(name));
         let store = &self.archive.for_puts;
-        let put =
-            async || match store.put_opts(&path, same.clone().into(), PutMode::Create.into()).await
-            {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
-                outcome => Ok(outcome.map(|_| false)?),
-            };
+        let put = async || match self
+            .archive
+            .put(store, path.clone(), same.clone(), PutMode::Create)
+            .await
+        {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+            outcome => Ok(outcome.map(|_| false)?),
+        };
         self.persist_in_putting(same.len(), put).await
     }
 

@@ -215,6 +215,23 @@ pub enum Error {
     )]
     Deposed,
     #[error(
+        "another site may have taken over, so this one takes no writes: {0}. If none has, delete that \
+         file. Otherwise let the backup read it"
+    )]
+    UnreadClaim(Box<Error>),
+    #[error(
+        "another site has taken over, as {0} shows, so this one takes no writes. The repository has lost \
+         that site's `takeover` file, so compare the two sites' tables"
+    )]
+    LostClaim(String),
+    #[error(
+        "the first site has gone on since it stepped down, as {0} shows. Let this standby follow that, \
+         and step down again. If that site is lost, do without its last commits with --accept-loss"
+    )]
+    StaleHandover(String),
+    #[error("the replication slots can't come along: {0}. Do without them with --accept-loss")]
+    LostSlots(Box<Error>),
+    #[error(
         "another site may have taken over while this one was down. Give --from to find out, or open \
          it all the same with --accept-loss"
     )]
@@ -239,6 +256,11 @@ pub enum Error {
         "a paired standby must be current, so it can't have a --delay. Keep a second one for that"
     )]
     PairedDelay,
+    #[error(
+        "this standby has a delay, and TIDEPOOL_RESTORE_FROM would apply all that it has held back. Unset \
+         that variable to keep its state, or give --from to apply everything"
+    )]
+    DelayedByVariable,
     #[error("the next segment is younger than the standby's delay")]
     NotDue,
     #[error("cannot print")]
@@ -254,6 +276,11 @@ impl Error {
     pub(crate) fn is_of_one_file(&self) -> bool {
         self.is_loss()
             || matches!(self, Error::Key { .. } | Error::Format { .. } | Error::Unreadable { .. })
+    }
+
+    /// Whether it shows that a paired site must take no writes.
+    pub(crate) fn is_of_successor(&self) -> bool {
+        matches!(self, Error::Deposed | Error::UnreadClaim(_) | Error::LostClaim(_))
     }
 
     /// Whether a later base may take a standby past it.
@@ -276,7 +303,9 @@ impl Error {
             | Error::Unreadable { .. }
             | Error::Outrun
             | Error::Unmounted(_)
-            | Error::VolumeAway(_) => true,
+            | Error::VolumeAway(_)
+            | Error::UnreadClaim(_)
+            | Error::LostClaim(_) => true,
             Error::Interrupted(cause) => cause.may_pass(),
             _ => false,
         }

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::archive::{File, Manifest, Moment, Segment, Series};
+use crate::pairing::{Event, Reign};
 use crate::plan::Goal;
 use crate::survey::Survey;
 
@@ -193,8 +194,16 @@ impl Search {
         let read = async |number| (number, series.segment_without_writes(number).await);
         let numbers = stream::iter(manifest.first_restorable..=last);
         let mut segments = numbers.map(read).buffered(SEGMENTS_READ_AHEAD);
+        // The takeovers that followed no handover. What was committed just before each is lost.
+        let (mut failovers, mut previous) = (Vec::new(), None);
         while let Some((number, segment)) = segments.next().await {
             let mut segment = segment?;
+            if let Some(Reign { term, event: Some(Event::Takeover) }) = segment.reign
+                && previous != Some(Reign { term: term - 1, event: Some(Event::Handover) })
+            {
+                failovers.push(number);
+            }
+            previous = segment.reign;
             // One of a node's may have come a segment late.
             segment
                 .moments
@@ -216,6 +225,7 @@ impl Search {
         if let (None, Some((start, number)), Some((end, last))) = (&self.best, below, above)
             && is_clock_steady
             && start.snapshot <= end.snapshot
+            && !failovers.iter().any(|it| (number..=last).contains(it))
             && is_still(series, start.snapshot, end.snapshot, last).await?
         {
             let (time, at) = (self.wanted, Some(self.wanted));

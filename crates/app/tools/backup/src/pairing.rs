@@ -3,20 +3,26 @@
 //! The time from one takeover to the next is a *term*. **Invariant:** a standby opens for a term only once it has created that term's
 //! [`Claim`], and has applied the series up to a [`Event::Takeover`] of its own. Neither file can be created twice.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidepool_base::{ClusterId, Incarnation, Timestamp};
 use tidepool_catalog::pairing_row;
 use tidepool_server::Fingerprint;
+use tokio::time::sleep;
 
-use crate::Error;
-use crate::admission::has_twins;
+use crate::admission::{former_addresses, has_twins};
 use crate::archive::{Archive, Segment, Series};
 use crate::census::{Pledge, SeriesTag};
-use crate::target::Target;
+use crate::survey::Survey;
+use crate::target::{Stage, Target};
+use crate::{Error, slots, survey};
 
 const CLAIM_PREFIX: &str = "takeover-";
-const REPORT_PREFIX: &str = "site-";
-/// The fingerprints of the stores that were paired.
+pub(crate) const REPORT_PREFIX: &str = "site-";
+const STORES_INTERVAL: Duration = Duration::from_secs(2);
+/// The fingerprints of the site's stores.
 const STORES_KEY: &[u8] = b"pairing stores";
 /// The last term that the site has tried to claim, and its [`Claim::token`].
 const TOKEN_KEY: &[u8] = b"pairing token";
@@ -110,24 +116,56 @@ impl Pairing {
             return Err(Error::CarelessPlace(archive.place.to_string()));
         }
         let identity = series.origin().ok_or(Error::NotPaired)?.cluster;
-        let term = Claim::last_term(archive).await?;
+        let surveys = survey::all(archive).await?;
+        let paired = surveys.iter().filter(|it| it.reign().is_some());
+        let last = paired.max_by_key(|it| it.reach()).and_then(Survey::reign);
+        let mut term = Claim::last_term(archive).await?.max(last.map_or(0, |it| it.term));
+        // It has stepped down, and was opened behind the place's back. Nothing of that term may count any more.
+        if let Some(Reign { term: ended, event: Some(Event::Handover) }) = last
+            && !matches!(target.state().await?.map(|it| it.stage), Some(Stage::Following(_)))
+        {
+            term = ended + 1;
+            let (token, series) = (Claim::token_for(target, term).await?, series.name.clone());
+            Claim { token, series, is_forced: false, through: None }.make(archive, term).await?;
+            slots::forget(archive, term).await;
+        }
         target.store(STORES_KEY, Some(&target.operator.fingerprints().await)).await?;
-        target.store::<()>(TOKEN_KEY, None).await?;
-        target.store(&pairing_row().key, Some(&Pairing { identity, term })).await
+        target.store(&pairing_row().key, Some(&Pairing { identity, term })).await?;
+        target.store::<()>(TOKEN_KEY, None).await
     }
 
     /// Whether the cluster has its pairing only from the disks that it was copied from.
     async fn is_copied(target: &Target) -> Result<bool, Error> {
         let paired: Vec<Fingerprint> = target.load(STORES_KEY).await?.unwrap_or_default();
-        let (own, addresses) =
-            (target.operator.fingerprints().await, paired.iter().map(|it| it.address.clone()));
+        let own = target.operator.fingerprints().await;
         Ok(Fingerprint::are_copies(&own, &paired)
-            || has_twins(&target.operator, &own, addresses.collect()).await)
+            || has_twins(&target.operator, &own, former_addresses(&own, &paired)).await)
     }
 
     /// Comes before a paired cluster acts on its place.
     pub async fn expect_original(target: &Target) -> Result<(), Error> {
         if Pairing::is_copied(target).await? { Err(Error::CopyOfPairedSite) } else { Ok(()) }
+    }
+
+    /// Runs for ever at a site that is the original, whose stores may move while it serves.
+    pub async fn keep_stores(target: &Target) -> Infallible {
+        let renew = async || {
+            let paired: Vec<Fingerprint> = target.load(STORES_KEY).await?.unwrap_or_default();
+            let own = target.operator.fingerprints().await;
+            let is_known = |own: &Fingerprint| {
+                paired.iter().any(|it| (it.store, &it.address) == (own.store, &own.address))
+            };
+            if !own.iter().all(is_known) && !Pairing::is_copied(target).await? {
+                target.store(STORES_KEY, Some(&own)).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        loop {
+            if let Err(error) = renew().await {
+                tracing::warn!(%error, "cannot note where the site's stores are");
+            }
+            sleep(STORES_INTERVAL).await;
+        }
     }
 
     /// A copy leaves the original's file alone. A site that waits for its backup opens, unless another has taken over from it.
@@ -146,10 +184,6 @@ impl Pairing {
             target.patience.persist(async || Ok(target.operator.clear(epoch).await?)).await?;
         }
         Ok(())
-    }
-
-    pub async fn expect_no_successor(&self, archive: &Archive) -> Result<(), Error> {
-        Claim::of(archive, self.term + 1).await?.map_or(Ok(()), |_| Err(Error::Deposed))
     }
 }
 
@@ -174,10 +208,29 @@ impl Claim {
         Ok(target.load::<(u64, u64)>(TOKEN_KEY).await?.is_some_and(|it| it.1 == self.token))
     }
 
-    /// Zero before the first takeover.
-    pub async fn last_term(archive: &Archive) -> Result<u64, Error> {
+    /// Says whether it was made now, and not by an earlier run. Fails if another site has made it.
+    pub async fn make(&self, archive: &Archive, term: u64) -> Result<bool, Error> {
+        if archive.create_sealed(&Claim::name(term), self).await? {
+            return Ok(true);
+        }
+        match Claim::of(archive, term).await? {
+            Some(other) if other.token != self.token => Err(Error::Outclaimed),
+            _ => Ok(false),
+        }
+    }
+
+    /// Of those that the place lists, in order.
+    pub async fn terms(archive: &Archive) -> Result<Vec<u64>, Error> {
         let names = archive.notice_names(CLAIM_PREFIX).await?;
-        Ok(names.iter().filter_map(|it| it[CLAIM_PREFIX.len()..].parse().ok()).max().unwrap_or(0))
+        let mut terms =
+            Vec::from_iter(names.iter().filter_map(|it| it[CLAIM_PREFIX.len()..].parse().ok()));
+        terms.sort();
+        Ok(terms)
+    }
+
+    /// Zero before the first takeover. The place may have lost claims, so the series know better.
+    pub async fn last_term(archive: &Archive) -> Result<u64, Error> {
+        Ok(Claim::terms(archive).await?.pop().unwrap_or(0))
     }
 }
 

@@ -12,6 +12,7 @@ use tidepool_txn::prepared::Heading;
 
 use crate::archive::{Archive, KeyOptions};
 use crate::changes::{Changes, parts};
+use crate::pairing::Claim;
 use crate::patience::Patience;
 use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::selection::Selection;
@@ -168,9 +169,10 @@ async fn write(
     progress.abandon();
     let catalog = std::mem::take(&mut plan.catalog);
     expect_no_other_definitions(target, &catalog).await?;
+    let takeovers = Claim::last_term(plan.series.archive()).await?;
     let (stage, note) = last_stage(plan).await?;
     let last = State { turn: 2, stage };
-    write_catalog(target, catalog, &last, note).await?;
+    write_catalog(target, catalog, &last, note, takeovers).await?;
     Ok(last.stage)
 }
 
@@ -234,6 +236,7 @@ async fn write_catalog(
     catalog: Changes,
     last: &State,
     note: Option<(RowKey, Change)>,
+    takeovers: u64,
 ) -> Result<(), Error> {
     let place = |row: &RowKey| match row.tree {
         OBJECTS => Some(0),
@@ -255,7 +258,7 @@ async fn write_catalog(
         target.apply(Lane::Catalog, number, part).await?;
     }
     if matches!(last.stage, Stage::Restored { .. }) {
-        last_part.extend(target.skip_of_transaction_ids().await?);
+        last_part.extend(target.skip_of_transaction_ids(takeovers).await?);
     }
     last_part.extend(note);
     target.advance(last, last_part).await.map(drop)

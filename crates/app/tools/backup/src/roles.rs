@@ -13,7 +13,7 @@ use crate::archive::{Archive, RETRY_PAUSE};
 use crate::pairing::{Claim, Pairing, Report};
 use crate::shipping::{BEAT_INTERVAL, SILENCE};
 use crate::target::{Position, Stage, State, Target};
-use crate::{BackupOptions, Error, StandbyOptions, standby, stepping_down, take};
+use crate::{BackupOptions, Error, StandbyOptions, standby, stepping_down, successor, take};
 
 pub(crate) const POLL: Duration = Duration::from_millis(50);
 /// How far a paired standby numbers its shards ahead, so that its nodes need not join again when it is promoted.
@@ -49,11 +49,33 @@ impl Site<'_> {
         standby: &StandbyOptions,
     ) -> Result<(), Error> {
         Pairing::expect_original(self.target).await?;
+        tokio::select! {
+            outcome = self.take_roles(backup, standby) => outcome,
+            never = Pairing::keep_stores(self.target) => match never {},
+        }
+    }
+
+    /// For a first site, which may be paired or become so.
+    pub async fn ship(&self, options: &BackupOptions) -> Result<(), Error> {
+        tokio::select! {
+                   outcome = take::ship(self, options) => outcome,
+                   Err(error) = successor::keep_looking_out(self.target, self.archive) => {
+        self.archive.unsettle();
+        Err(error)
+        }
+               }
+    }
+
+    async fn take_roles(
+        &self,
+        backup: &BackupOptions,
+        standby: &StandbyOptions,
+    ) -> Result<(), Error> {
         while !self.stop.get() {
             let outcome = match self.target.state().await?.map(|it| it.stage) {
                 Some(Stage::Following(_)) => self.stand_by(standby).await,
                 Some(Stage::Promoting(_)) => Err(Error::Promoted),
-                _ => match take::ship(self, backup).await {
+                _ => match self.ship(backup).await {
                     Err(Error::Deposed) => self.yield_to_successor().await,
                     outcome => outcome,
                 },
@@ -147,10 +169,12 @@ impl Site<'_> {
         while !self.stop.get() {
             let state = target.state().await?;
             let pairing = Pairing::of(target).await?.ok_or(Error::NotPaired)?;
-            let Some(Claim { series, through, .. }) = Claim::of(archive, pairing.term + 1).await?
-            else {
+            let Some(Claim { series, through, .. }) = pairing.successor(archive).await? else {
                 return Err(Error::Promoted);
             };
+            // The claim of a still later term says nothing of this site's commits.
+            let present = target.snapshot().await?;
+            let through = through.filter(|&it| it <= present);
             let turn = state.as_ref().map_or(0, |it| it.turn) + 1;
             match state.map(|it| it.stage) {
                 Some(Stage::Following(_) | Stage::Promoting(_)) => return Err(Error::IsCopying),
@@ -163,6 +187,7 @@ impl Site<'_> {
                     sleep(RETRY_PAUSE).await;
                 }
                 _ => {
+                    tracing::error!("another has taken over; closing this site for good");
                     let closed = vec![(standby_mark(), Change::Put(closed_mark()))];
                     target
                         .advance(&State { turn, stage: Stage::Deposed { series, through } }, closed)

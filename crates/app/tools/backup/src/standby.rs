@@ -4,10 +4,14 @@
 //! never part of one. So whatever a reader sees there is a snapshot of the first site.
 
 use std::cell::Cell;
+use std::ffi::OsStr;
 use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::time::Duration;
 
+use clap::builder::{StringValueParser, TypedValueParser};
+use clap::parser::ValueSource;
+use clap::{Arg, Command};
 use futures_util::{StreamExt, stream};
 use tidepool_base::{Change, KeyRange, TreeId};
 use tidepool_catalog::{LiveTrees, standby_mark};
@@ -18,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::archive::{Archive, File, KeyOptions, RETRY_PAUSE, Segment, Series, aside};
 use crate::crossing::Crossing;
 use crate::history::LastNote;
-use crate::pairing::{Pairing, Report};
+use crate::pairing::{Claim, Pairing, Report};
 use crate::patience::Patience;
 use crate::plan::{Consent, Goal, Plan, Wish};
 use crate::roles::{News, Site};
@@ -31,6 +35,8 @@ use crate::{BackupOptions, Error, dispute, first_site, restore, survey, taking_o
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
+/// Whether the standby was last run with a delay.
+const DELAYED_KEY: &[u8] = b"delayed";
 
 #[derive(Clone, clap::Parser)]
 pub struct StandbyOptions {
@@ -74,8 +80,8 @@ impl StandbyOptions {
 #[derive(Clone, clap::Args)]
 pub struct PromoteOptions {
     /// The archive, if it can be reached. What the standby lacks of it is applied first
-    #[arg(long, value_name = "REPOSITORY", env = "TIDEPOOL_RESTORE_FROM")]
-    from: Option<String>,
+    #[arg(long, value_name = "REPOSITORY", env = "TIDEPOOL_RESTORE_FROM", value_parser = WithSource)]
+    from: Option<(String, ValueSource)>,
     /// Take over even if the archive shows that the first site has later commits, or goes on committing. Those are lost
     #[arg(long, env = "TIDEPOOL_PROMOTE_ACCEPT_LOSS")]
     accept_loss: bool,
@@ -84,6 +90,33 @@ pub struct PromoteOptions {
     folder: Option<String>,
     #[command(flatten)]
     key: KeyOptions,
+}
+
+/// Tells a flag from its variable.
+#[derive(Clone)]
+struct WithSource;
+
+impl TypedValueParser for WithSource {
+    type Value = (String, ValueSource);
+
+    fn parse_ref(
+        &self,
+        command: &Command,
+        flag: Option<&Arg>,
+        text: &OsStr,
+    ) -> Result<Self::Value, clap::Error> {
+        self.parse_ref_(command, flag, text, ValueSource::CommandLine)
+    }
+
+    fn parse_ref_(
+        &self,
+        command: &Command,
+        flag: Option<&Arg>,
+        text: &OsStr,
+        source: ValueSource,
+    ) -> Result<Self::Value, clap::Error> {
+        Ok((StringValueParser::new().parse_ref(command, flag, text)?, source))
+    }
 }
 
 /// By the clock of the machine that ran the backup.
@@ -154,6 +187,10 @@ pub(crate) async fn follow(site: &Site<'_>, options: &StandbyOptions) -> Result<
         Err(error) if !error.may_pass() => return Err(error),
         _ => {}
     }
+    let is_delayed = !options.delay.is_zero();
+    if target.load(DELAYED_KEY).await?.unwrap_or(false) != is_delayed {
+        target.store(DELAYED_KEY, Some(&is_delayed)).await?;
+    }
     announce(News::Serving(follower.at.position.time));
     let (mut heard, max_delay) = (Instant::now(), options.max_delay.unsigned_abs());
     while !stop.get() {
@@ -193,8 +230,15 @@ pub(crate) async fn follow(site: &Site<'_>, options: &StandbyOptions) -> Result<
 /// Can be run again if it is interrupted, and then says the same.
 pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Result<Promoted, Error> {
     let target = Target::open(cluster, Patience::default()).await?;
-    let mut archive =
-        options.from.as_ref().map(|from| Archive::open(from, &options.key, false)).transpose()?;
+    // The standby's service has that variable too. Either guess would be final.
+    if matches!(options.from, Some((_, ValueSource::EnvVariable)))
+        && target.load(DELAYED_KEY).await? == Some(true)
+        && matches!(target.state().await?.map(|it| it.stage), Some(Stage::Following(_)))
+    {
+        return Err(Error::DelayedByVariable);
+    }
+    let open = |(from, _): &(String, _)| Archive::open(from, &options.key, false);
+    let mut archive = options.from.as_ref().map(open).transpose()?;
     archive.iter_mut().for_each(|it| it.chosen.clone_from(&options.folder));
     let consent = Consent { accepts_loss: options.accept_loss, folder: options.folder.clone() };
     let paired = taking_over::promote(&target, archive.as_ref(), &consent);
@@ -249,7 +293,12 @@ async fn take_over(
             },
             Stage::Promoting(position) => {
                 target.operator.skip_incarnations(position.newest_incarnation).await?;
-                let changes = opening_changes(target, &position).await?;
+                let takeovers = match archive {
+                    Some(archive) => Claim::last_term(archive).await?,
+                    None => 0,
+                };
+                let mut changes = opening_changes(target, &position).await?;
+                changes.extend(target.skip_of_transaction_ids(takeovers).await?);
                 (turn, Stage::Promoted(position), changes)
             }
             Stage::Promoted(Position { time, until, .. }) => {
@@ -271,8 +320,7 @@ pub(crate) async fn opening_changes(
 ) -> Result<Vec<(RowKey, Change)>, Error> {
     // No one will finish what the first site was loading.
     let unfinished = trees_at(target, position).await?.unnamed().into_iter().map(garbage);
-    let changes = unfinished.chain(target.skip_of_transaction_ids().await?);
-    Ok(changes.chain([(standby_mark(), Change::Delete)]).collect())
+    Ok(unfinished.chain([(standby_mark(), Change::Delete)]).collect())
 }
 
 async fn trees_at(target: &Target, position: &Position) -> Result<LiveTrees, Error> {

@@ -38,8 +38,8 @@ const WRITERS_PATIENCE: Duration = Duration::from_secs(2);
 
 type Answer = (Timestamp, Option<String>);
 
-/// Returns once the place has every commit. Can be run again if it is interrupted.
-pub async fn step_down(cluster: ClusterOptions) -> Result<(), Error> {
+/// Returns once the place has every commit. Can be run again if it is interrupted. Says whether this run has seen the site close.
+pub async fn step_down(cluster: ClusterOptions) -> Result<bool, Error> {
     let target = &Target::open(cluster, Patience::default()).await?;
     Pairing::of(target).await?.ok_or(Error::NotPaired)?;
     let mut closed: Option<Instant> = None;
@@ -47,10 +47,13 @@ pub async fn step_down(cluster: ClusterOptions) -> Result<(), Error> {
         let state = target.state().await?;
         let turn = state.as_ref().map_or(0, |it| it.turn) + 1;
         match state.map(|it| it.stage) {
-            Some(Stage::Following(_)) => match target.load(HANDOVER_KEY).await? {
-                Some(true) => return Ok(()),
+            Some(Stage::Following(position)) => match target.load(HANDOVER_KEY).await? {
+                Some(true) if closed.is_some() => return Ok(true),
+                Some(true) if slots::last_moved(target).await? >= Some(position.through) => {
+                    return Ok(false);
+                }
                 Some(false) => {}
-                None => return Err(Error::CannotStepDown("it is the standby".into())),
+                _ => return Err(Error::CannotStepDown("it is the standby".into())),
             },
             Some(Stage::Closing) => {}
             Some(Stage::Deposed { .. }) => return Err(Error::Deposed),
@@ -128,6 +131,8 @@ pub(crate) async fn hand_over(target: &Target, archive: &Archive) -> Result<bool
         return Ok(false);
     }
     let term = Pairing::of(target).await?.ok_or(Error::NotPaired)?.term;
+    // With a wrong key, no one could read what it writes.
+    series.segment_without_writes(position.next_segment - 1).await?;
     slots::send(target, archive, term, position.through).await?;
     for number in position.next_segment.. {
         let last = series.segment_without_writes(number - 1).await?;
@@ -151,7 +156,7 @@ pub(crate) async fn hand_over(target: &Target, archive: &Archive) -> Result<bool
 }
 
 impl Run<'_> {
-    /// Runs until another site has taken over.
+    /// Runs until it fails.
     pub(crate) async fn watch_sites(&self, pairing: Pairing) -> Error {
         let watching = async {
             tokio::try_join!(
@@ -166,21 +171,17 @@ impl Run<'_> {
     /// A segment of some epoch has been stored, and after that there is still no claim. So there was none when that began.
     async fn keep_clearing(&self, pairing: Pairing) -> Result<(), Error> {
         let (mut archived, mut cleared) = (self.archived.subscribe(), None);
+        let operator = &self.source.operator;
         loop {
             let epoch = archived.borrow_and_update().epoch;
-            match pairing.expect_no_successor(self.site.archive).await {
-                Err(Error::Deposed) => return Err(Error::Deposed),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot tell whether another site has taken over")
-                }
-                Ok(()) => {
-                    if let Some(epoch) = epoch.filter(|_| epoch > cleared)
-                        && Pairing::expect_no_other(self.source, self.site.archive).await.is_ok()
-                        && self.source.operator.clear(epoch).await.is_ok()
-                    {
-                        cleared = Some(epoch);
-                    }
-                }
+            // A claim that has had them withhold writes may be gone.
+            if let Some(epoch) = epoch
+                && (Some(epoch) > cleared || operator.is_cleared().await.is_ok_and(|it| !it))
+                && pairing.expect_no_successor(self.site.archive).await.is_ok()
+                && Pairing::expect_no_other(self.source, self.site.archive).await.is_ok()
+                && operator.clear(epoch).await.is_ok()
+            {
+                cleared = Some(epoch);
             }
             timeout(RETRY_PAUSE, archived.changed()).await.ok();
         }

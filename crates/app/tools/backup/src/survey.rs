@@ -81,6 +81,11 @@ impl Survey {
         self.summary.as_ref().map_or(&[], |end| &end.fingerprints)
     }
 
+    /// As of its end, if that can be read and its site was paired.
+    pub fn reign(&self) -> Option<crate::pairing::Reign> {
+        self.end.as_ref()?.1.reign
+    }
+
     pub fn is_followed(&self) -> bool {
         self.end.as_ref().is_some_and(|(_, end)| end.pledge.is_some())
             || self.summary.as_ref().is_some_and(|it| it.is_followed)

@@ -156,8 +156,9 @@ pub async fn backup(
     };
     if !is_paired().await? {
         // It may become paired as it runs.
-        match ship(&site, options).await {
-            Err(Error::IsCopying | Error::Deposed) if is_paired().await? => {}
+        match site.ship(options).await {
+            Err(Error::IsCopying) if is_paired().await? => {}
+            Err(error) if error.is_of_successor() && is_paired().await? => {}
             outcome => return outcome,
         }
     }

@@ -5,12 +5,10 @@
 //! 3. It moves its timestamps and its shards' numbers above the series', and gets a cursor and the slots.
 //! 4. One commit opens it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tidepool_base::{Change, Epoch, KeyRange, Timestamp};
-use tidepool_catalog::{OBJECTS, Object, Sequence, object_in, pairing_row, standby_mark};
+use tidepool_base::{Change, Epoch, Timestamp};
+use tidepool_catalog::{pairing_row, standby_mark};
 use tidepool_server::{Amendment, Milestone, Terms};
 use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
@@ -19,19 +17,16 @@ use crate::archive::{Archive, Segment, Series};
 use crate::pairing::{Claim, Event, Pairing, Reign};
 use crate::plan::Consent;
 use crate::roles::{POLL, keep_ahead, pass_incarnations};
+use crate::skipping::skip_ids;
 use crate::standby::{Follower, Promoted, expect_chosen, opening_changes};
 use crate::stepping_down::{HANDOVER_KEY, hand_over};
+use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target, stored_as};
 use crate::{BackupOptions, Error, history, slots, survey};
 
 /// The old site may have gone through more epochs than the series shows.
 const EPOCH_MARGIN: u32 = 64;
-/// More than a sequence gives in a second.
-const VALUES_PER_SECOND: u64 = 2_000_000;
-/// Two sites' clocks may differ.
-const SECONDS_OF_SLACK: u64 = 10;
 const APPLIER_PATIENCE: Duration = Duration::from_secs(1);
-const READS_AT_ONCE: usize = 32;
 
 type Changes = Vec<(RowKey, Change)>;
 
@@ -88,11 +83,10 @@ pub(crate) async fn promote(
             (Some(Stage::Following(position)), None) => (Stage::Promoting(position), Vec::new()),
             (Some(Stage::Promoting(position)), None) => {
                 pass_incarnations(target, position.newest_incarnation).await?;
-                let changes = [
-                    opening_changes(target, &position).await?,
-                    skip_sequences(target, &position).await?,
-                ];
-                (Stage::Promoted(position), [&changes.concat(), &[unpaired][..]].concat())
+                let changes =
+                    [opening_changes(target, &position).await?, skip_ids(target, &position).await?];
+                let ended = [unpaired, stored_as::<bool>(HANDOVER_KEY, None)];
+                (Stage::Promoted(position), [&changes.concat(), &ended[..]].concat())
             }
             (Some(Stage::Deposed { .. }), None) if consent.accepts_loss => {
                 Pairing::end(target, None).await?;
@@ -106,7 +100,12 @@ pub(crate) async fn promote(
                     .await?;
                 match archive {
                     _ if is_cleared && stage.is_none() => return Err(Error::NoStandby),
-                    Some(archive) => pairing.expect_no_successor(archive).await?,
+                    Some(archive) => {
+                        pairing.look_out(target, archive).await?;
+                        if !is_cleared {
+                            pairing.look_into(target, survey::all(archive).await?.iter()).await?;
+                        }
+                    }
                     None if !is_cleared && !consent.accepts_loss => return Err(Error::Uncleared),
                     None => {}
                 }
@@ -159,39 +158,24 @@ async fn reach_own_takeover(
         Err(Error::Promoted) => return Ok(true),
         position => position?,
     };
-    let series = archive.series(position.series.clone());
-    let end = end_of(&series, position.next_segment - 1).await.map(|it| it.1.reign);
     let mut term = Claim::last_term(archive).await?;
     let last = Claim::of(archive, term)
         .await
         .or_else(|it| if it.is_of_one_file() { Ok(None) } else { Err(it) })?;
-    let has_reigned = Pairing::of(target).await?.is_some_and(|it| it.term == term);
+    let reigned = Pairing::of(target).await?.map_or(0, |it| it.term);
     let mut claim = match last {
-        Some(last) if !has_reigned && last.is_own(target).await? => last,
+        Some(last) if reigned < term && last.is_own(target).await? => last,
         _ => {
-            let is_forced = match end {
-                Ok(None) => return Ok(false),
-                Ok(Some(reign)) => reign != Reign { term, event: Some(Event::Handover) },
-                Err(error) if error.is_of_one_file() => true,
-                Err(error) => return Err(error),
+            let known = term.max(reigned);
+            let Some((next, claim)) =
+                draft_claim(target, archive, &position, known, consent).await?
+            else {
+                return Ok(false);
             };
-            let mut series = series.name;
-            if is_forced {
-                consent.accepts_loss.then_some(()).ok_or(Error::NoHandover)?;
-                expect_chosen(archive, &position, consent).await?;
-                let mut follower = Follower::load(target, archive).await?;
-                follower.catch_up(true).await?;
-                series = follower.at.position.series;
+            if !claim.make(archive, next).await? {
+                return Ok(true);
             }
-            term += 1;
-            let token = Claim::token_for(target, term).await?;
-            let claim = Claim { token, series, is_forced, through: None };
-            if !archive.create_sealed(&Claim::name(term), &claim).await? {
-                return match Claim::of(archive, term).await? {
-                    Some(other) if other.token != token => Err(Error::Outclaimed),
-                    _ => Ok(true),
-                };
-            }
+            term = next;
             claim
         }
     };
@@ -200,8 +184,14 @@ async fn reach_own_takeover(
         follower => follower?,
     };
     let series = archive.series(follower.at.position.series.clone());
-    let (number, through) =
-        add_takeover(target, archive, &series, term, follower.at.position.next_segment - 1).await?;
+    let (number, through) = add_takeover(
+        target,
+        archive,
+        &series,
+        (term, &claim),
+        follower.at.position.next_segment - 1,
+    )
+    .await?;
     (claim.series, claim.through) = (series.name.clone(), Some(through));
     archive.replace_sealed(&Claim::name(term), &claim).await?;
     await_applier(target, number).await?;
@@ -224,6 +214,73 @@ async fn reach_own_takeover(
     let stage = Stage::Promoting(follower.at.position);
     target.advance(&State { turn: follower.at.turn + 1, stage }, Vec::new()).await?;
     Ok(true)
+}
+
+/// The next term and its claim, or `None` if the first site is no longer paired. A claim closes the other site for good, so
+/// all that the later steps need of the place has then been read.
+async fn draft_claim(
+    target: &Target,
+    archive: &Archive,
+    position: &Position,
+    known_term: u64,
+    consent: &Consent,
+) -> Result<Option<(u64, Claim)>, Error> {
+    let mut series = archive.series(position.series.clone());
+    let end = match end_of(&series, position.next_segment - 1).await {
+        Err(error) if !error.is_of_one_file() => return Err(error),
+        end => end.map(|it| it.1),
+    };
+    let later =
+        series_after(archive, end.as_ref().map_or(position.through, |it| it.through)).await?;
+    let reign = match end {
+        // The backup answers a new key with a new series.
+        Err(error @ Error::Key { .. }) if later.iter().all(|it| it.end.is_none()) => {
+            return Err(error);
+        }
+        end => end.ok().map(|it| it.reign),
+    };
+    let followed = later.iter().filter(|it| it.is_followed());
+    let newest = followed.max_by_key(|it| it.reach());
+    if newest.map_or(reign, |it| it.end.as_ref().map(|it| it.1.reign)) == Some(None) {
+        return Ok(None);
+    }
+    let reigns = later.iter().filter_map(Survey::reign).chain(reign.flatten());
+    let term = reigns.map(|it| it.term).fold(known_term, Ord::max);
+    let obstacle = match (reign.flatten(), later.last()) {
+        (Some(Reign { event: Some(Event::Handover), .. }), Some(later)) => {
+            Some(Error::StaleHandover(later.series.name.clone()))
+        }
+        (Some(Reign { term: ended, event: Some(Event::Handover) }), None) if ended == term => {
+            match slots::fetch(archive, term).await {
+                Err(error) if error.is_loss() => Some(Error::LostSlots(Box::new(error))),
+                parcel => parcel.map(|_| None)?,
+            }
+        }
+        _ => Some(Error::NoHandover),
+    };
+    let is_forced = obstacle.is_some();
+    if let Some(obstacle) = obstacle {
+        consent.accepts_loss.then_some(()).ok_or(obstacle)?;
+        expect_chosen(archive, position, consent).await?;
+        let mut follower = Follower::load(target, archive).await?;
+        follower.catch_up(true).await?;
+        series = archive.series(follower.at.position.series);
+        end_of(&series, follower.at.position.next_segment - 1).await?;
+    }
+    let token = Claim::token_for(target, term + 1).await?;
+    Ok(Some((term + 1, Claim { token, series: series.name, is_forced, through: None })))
+}
+
+/// Those that show that the first site went on after that. The others are not listed, which may take long.
+async fn series_after(archive: &Archive, through: Timestamp) -> Result<Vec<Survey>, Error> {
+    let mut later = Vec::new();
+    for series in archive.all_series().await? {
+        if series.origin().is_some_and(|it| it.start > through) {
+            later.push(Survey::of(series).await?);
+        }
+    }
+    later.retain(|it| it.is_followed() || it.is_complete());
+    Ok(later)
 }
 
 /// Leaves the work to a running `standby` for as long as that gets on, up to the end of that segment.
@@ -257,7 +314,7 @@ async fn add_takeover(
     target: &Target,
     archive: &Archive,
     series: &Series,
-    term: u64,
+    (term, claim): (u64, &Claim),
     mut number: u64,
 ) -> Result<(u64, Timestamp), Error> {
     let fingerprints = target.operator.fingerprints().await;
@@ -269,13 +326,11 @@ async fn add_takeover(
         } else if end.reign == Some(Reign { term, event: Some(Event::Takeover) }) {
             return Ok((number, end.through));
         }
-        let follows_handover =
-            end.reign == Some(Reign { term: term - 1, event: Some(Event::Handover) });
         let mut takeover = Segment {
             fingerprints: fingerprints.clone(),
             ..end.followed_by(Event::Takeover, term)
         };
-        if follows_handover {
+        if !claim.is_forced {
             takeover.time = jiff::Timestamp::now().max(takeover.until);
             takeover.until = takeover.time;
         }
@@ -330,7 +385,7 @@ async fn prepare_to_open(
 
     let mut changes = opening_changes(target, position).await?;
     if claim.is_forced {
-        changes.extend(skip_sequences(target, position).await?);
+        changes.extend(skip_ids(target, position).await?);
     } else {
         slots::receive(target, archive, term, position.through).await?;
     }
@@ -367,25 +422,4 @@ async fn inherit_cursor(
             Some(_) => {}
         }
     }
-}
-
-/// Passes over the values that the lost site may have given since the standby's position.
-async fn skip_sequences(target: &Target, position: &Position) -> Result<Changes, Error> {
-    let seconds = position.time.duration_until(jiff::Timestamp::now()).as_secs().max(0) as u64;
-    let wanted = (seconds + SECONDS_OF_SLACK).saturating_mul(VALUES_PER_SECOND);
-    let mut sequences = Vec::new();
-    for (_, row) in target.read(OBJECTS, KeyRange::default()).await?.iter() {
-        if let Some(Object::Sequence(sequence)) = object_in(row).map_err(Error::of_catalog)? {
-            sequences.push(sequence);
-        }
-    }
-    let skip = async |sequence: Arc<Sequence>| {
-        let row = sequence.counter_key();
-        let stored = target.read(row.tree, KeyRange::only(row.key.clone())).await?;
-        let change = sequence.skip(stored.iter().next().map(|it| it.1.into()), wanted);
-        Ok::<_, Error>(change.map_err(Error::of_catalog)?.map(|change| (row, change)))
-    };
-    let changes: Vec<_> =
-        stream::iter(sequences).map(skip).buffered(READS_AT_ONCE).try_collect().await?;
-    Ok(changes.into_iter().flatten().collect())
 }

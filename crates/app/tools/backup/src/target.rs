@@ -209,13 +209,16 @@ impl Target {
     }
 
     /// For the turn after which a copy takes writes. It must have all else of the catalog but the definitions.
-    pub async fn skip_of_transaction_ids(&self) -> Result<[(RowKey, Change); 2], Error> {
+    pub async fn skip_of_transaction_ids(
+        &self,
+        takeovers: u64,
+    ) -> Result<[(RowKey, Change); 2], Error> {
         let mut rows = [None, None];
         for (row, RowKey { tree, key }) in rows.iter_mut().zip(keys_of_transaction_ids()) {
             *row = self.read(tree, KeyRange::only(key)).await?.iter().next().map(|it| it.1.into());
         }
         let clock = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        skip_transaction_ids(rows, clock).map_err(Error::of_catalog)
+        skip_transaction_ids(rows, clock, takeovers).map_err(Error::of_catalog)
     }
 
     fn rely_on(&self, lane: Key, number: u64) {

@@ -170,6 +170,7 @@ impl Transaction {
         let may_spend_reserve = commit.writes.is_empty()
             || self.frees_space(&commit)
             || is_backup_note
+            || self.changes_role(&commit)
             // Its locks may be what keeps a table from being dropped.
             || (self.phase.redeemed().is_some() && !crate::wal::is_bulk(beside_record));
         let has_space = match shard.log.stores_are_full {
@@ -282,6 +283,16 @@ impl Transaction {
         self.tables.has_closed_any()
             && commit.writes.iter().any(drops)
             && commit.writes.iter().all(|write| write.row.tree < TreeId::FIRST_UNRESERVED)
+    }
+
+    /// A paired site must be able to step down, to send its slots away, to close, and to open again.
+    fn changes_role(&self, commit: &Commit) -> bool {
+        let mut trees = commit.writes.iter().map(|write| write.row.tree);
+        let bookkeeping = [TreeId::RESTORE_STATE, TreeId::FEED, TreeId::GARBAGE];
+        commit.is_history
+            && trees.clone().all(|tree| bookkeeping.contains(&tree))
+            && (self.tables.has_closed_any() || trees.any(|tree| tree == TreeId::RESTORE_STATE))
+            && !crate::wal::is_bulk(&commit.writes)
     }
 
     /// For a commit that has failed, and holds none of its claims.

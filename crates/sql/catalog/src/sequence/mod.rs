@@ -125,17 +125,20 @@ impl Sequence {
         row_key(self)
     }
 
-    /// The change that passes over `wanted` values, or a sixteenth of those that are left if that is less.
-    pub fn skip(&self, counter: Option<Row>, wanted: u64) -> Result<Option<Change>> {
+    /// Passes over `wanted` values, or a sixteenth of those that are left if that is less. Returns how many.
+    /// It also ends at each of the `limits`, on either side of zero, that it has kept to so far.
+    pub fn skip(&self, counter: Option<Row>, wanted: u64, limits: &[i64]) -> Result<(u64, Change)> {
         let mut counter = Counter::decode(self, counter)?;
-        let (from, end) = (
-            counter.position.last_value,
-            if self.increment > 0 { self.maximum } else { self.minimum },
-        );
+        let from = counter.position.last_value;
+        let limits = limits.iter().filter(|&&it| (-it - 1..=it).contains(&from));
+        let end = match self.increment > 0 {
+            true => limits.fold(self.maximum, |end, &it| end.min(it)),
+            false => limits.fold(self.minimum, |end, &it| end.max(-it)),
+        };
         let count = wanted.min(from.abs_diff(end) / self.increment.unsigned_abs() / 16);
         let last_value = (i128::from(from) + i128::from(count) * i128::from(self.increment)) as i64;
         counter.position = SequencePosition { last_value, is_called: true };
-        Ok((count > 0).then(|| counter.change()))
+        Ok((count, counter.change()))
     }
 }
 

@@ -6,7 +6,7 @@ use tidepool_base::Row;
 use tidepool_catalog::FeedEvent;
 use tidepool_feed::{HeldSlot, Lsn, Message, Options, Plugin, current_position, stored_position};
 use tidepool_query::{Host, HostFunction};
-use tidepool_txn::{Isolation, Transaction};
+use tidepool_txn::Isolation;
 use tidepool_types::{RecordType, Result, SqlError, Type, Value, Volatility, bail, sql_error};
 
 use super::command::SnapshotUse;
@@ -144,7 +144,7 @@ impl Session {
             (self.login.database, prefix.to_owned(), content.to_vec());
         let transaction = match is_transactional {
             true => self.transaction().clone(),
-            false => Transaction::begin(self.engine().clone(), Isolation::ReadCommitted)?,
+            false => self.new_transaction(Isolation::ReadCommitted).await?,
         };
         if self.catalog.feed_scope(&transaction).await?.is_some() {
             FeedEvent::Message { database, is_transactional, prefix, content }

@@ -163,7 +163,7 @@ impl Session {
         snapshot: SnapshotUse,
     ) -> Result<(Lsn, Option<String>)> {
         let transaction = self.transaction();
-        self.refuse_logical_decoding_on_standby()?;
+        self.refuse_logical_decoding_on_standby().await?;
         if transaction.written_bytes() > 0
             || transaction.has_spilled()
             || transaction.has_closed_table_lock()
@@ -190,7 +190,7 @@ impl Session {
 
         let reader = match snapshot {
             SnapshotUse::Use => transaction.clone(),
-            _ => Transaction::begin(self.engine().clone(), Isolation::RepeatableRead)?,
+            _ => self.new_transaction(Isolation::RepeatableRead).await?,
         };
         self.block.has_queried |= snapshot == SnapshotUse::Use;
         reader.fix_snapshot().await?;
@@ -205,7 +205,8 @@ impl Session {
         Ok((position, self.replication.exporter.as_ref().map(|_| format!("{:016X}", moment.0))))
     }
 
-    fn refuse_logical_decoding_on_standby(&self) -> Result<()> {
+    async fn refuse_logical_decoding_on_standby(&self) -> Result<()> {
+        self.check_role().await?;
         if self.settings.is_standby {
             bail!(FEATURE_NOT_SUPPORTED, "logical decoding cannot be used while in recovery");
         }
@@ -214,7 +215,7 @@ impl Session {
 
     async fn acquire_slot(&self, name: &str, waits: bool) -> Result<Rc<HeldSlot>> {
         // At a site that is stepping down, they are being packed.
-        self.refuse_logical_decoding_on_standby()?;
+        self.refuse_logical_decoding_on_standby().await?;
         match self.replication.temporary_slots.iter().find(|slot| slot.name() == name) {
             Some(own) => Ok(own.clone()),
             None => HeldSlot::acquire(self.engine(), name, self.login.process_id, waits)
