@@ -63,3 +63,14 @@ A second reader had three open transactions run 6,700 statements with random con
 Ten workers with four conditions took each of 2,000 jobs once, and left none. So it is on.
 
 **Left.** A queue that needs a sort, a join, a correlated subquery, a function of the user's or a backward scan still races.
+
+## A snapshot after all
+
+**Problem.** Without a snapshot a taker [saw half of a commit](bugs/taker-read-no-single-moment.md). The second reader above could not see that, since nothing committed during its statements.
+
+| Option | Verdict |
+|---|---|
+| Turn `sifted_queues` off | It leaves the plain queue, which has the same fault between two leaves. |
+| Take at a guess, and begin again with a snapshot if the row is newer | Not built. It saves a trip on a long queue, but a short one has only new rows, and would pay three. |
+| Have the owner pass every row that has changed since the snapshot | Sound, but a lone worker would miss a job that was only edited, which PostgreSQL returns. |
+| **Take the snapshot first, and have the owner choose among its rows** | Built. The owner is so quick that the head is not chased, which was the reason to do without. |

@@ -628,14 +628,14 @@ impl LockTable {
         outbox: &mut Outbox,
     ) -> Option<Operation> {
         let passed = self.passed_by(&operation, page);
-        if let Action::LockFirst { outwaits_ended: true, .. } = operation.action {
-            let holders =
-                BTreeSet::from_iter(self.locks.holders_in(&passed).map(|it| it.transaction));
-            return self.admit(operation, |it| holders.contains(&it.transaction), outbox);
-        }
-        let Action::LockFirst { mode, .. } = operation.action else { unreachable!() };
+        let Action::LockFirst { mode, outwaits_ended, .. } = operation.action else {
+            unreachable!()
+        };
+        let awaited = self.locks.holders_in(&passed).filter(|_| outwaits_ended);
+        let awaited = BTreeSet::from_iter(awaited.map(|it| it.transaction));
         let matters = |holder: &Holder| {
             !holder.only_takes && (holder.mode.writes() || holder.mode.conflicts_with(mode))
+                || awaited.contains(&holder.transaction)
         };
         if self.locks.holders_in(&passed).any(matters) {
             return self.admit(operation, matters, outbox);
@@ -645,12 +645,13 @@ impl LockTable {
 
     /// The keys that an [`Action::LockFirst`] would look at before the last row that it takes.
     fn passed_by(&mut self, operation: &Operation, page: &Page) -> KeyRange {
-        let Action::LockFirst { range, mode, count, pick, .. } = &operation.action else {
+        let Action::LockFirst { range, mode, count, pick, snapshot, .. } = &operation.action else {
             unreachable!()
         };
         let free = self.free_rows(range, *mode, page);
-        let last = free.filter(|(key, _)| pick.admits(key)).nth(*count as usize - 1);
-        let end = last.map(|(key, _)| Key::from(key)).or_else(|| range.end.clone());
+        let last =
+            free.filter_map(|it| as_picked(it, pick, *snapshot, page)).nth(*count as usize - 1);
+        let end = last.map(|(key, ..)| Key::from(key)).or_else(|| range.end.clone());
         KeyRange { start: range.start.clone(), end }
     }
 
@@ -713,19 +714,21 @@ impl LockTable {
         })
     }
 
-    /// Locks up to `count` of the first rows that no one is in the way of, and returns them.
+    /// Locks up to `count` of the first rows that no one is in the way of, and returns them with the times of their last changes.
     pub fn lock_first(
         &mut self,
         caller: Caller,
         range: &KeyRange,
         mode: LockMode,
-        (count, pick): (u32, &Pick),
+        (count, pick, snapshot): (u32, &Pick, Timestamp),
         page: &Page,
-    ) -> RowBatch {
-        let mut rows = RowBatch::default();
+    ) -> (RowBatch, Vec<Timestamp>) {
+        let (mut rows, mut changes) = (RowBatch::default(), Vec::new());
         let free = self.free_rows(range, mode, page);
-        for (key, row) in free.filter(|(key, _)| pick.admits(key)).take(count as usize) {
+        let picked = free.filter_map(|it| as_picked(it, pick, snapshot, page));
+        for (key, row, changed) in picked.take(count as usize) {
             rows.push(key, &row);
+            changes.push(changed);
         }
         for (key, _) in rows.iter().filter(|_| *pick != Pick::Look) {
             let row = self.locks.rows.get_or_insert_with(&key.into(), RowLocks::default);
@@ -733,7 +736,7 @@ impl LockTable {
             row.has_had_deleter |= mode == LockMode::Delete;
             row.holders.push(Holder { only_takes: true, ..Holder::new(caller, mode) });
         }
-        rows
+        (rows, changes)
     }
 
     fn admit(
@@ -984,6 +987,23 @@ fn unblock(
         reader.writers.is_empty()
     };
     readers.extract_if(.., is_free).map(|reader| reader.operation).collect()
+}
+
+/// A free row as its taker gets it, with the time of its last change, unless it is not for that taker.
+fn as_picked<'a>(
+    (key, newest): (&'a [u8], Cow<'a, [u8]>),
+    pick: &Pick,
+    snapshot: Timestamp,
+    page: &'a Page,
+) -> Option<(&'a [u8], Cow<'a, [u8]>, Timestamp)> {
+    let leaf = page.leaf().filter(|_| pick.admits(key))?;
+    let changed = leaf.newest(key).1;
+    if changed <= snapshot {
+        return Some((key, newest, changed));
+    }
+    // Its writer has had it locked since the snapshot, so it may be passed if its old version is gone.
+    let seen = leaf.read(key, snapshot).ok()??;
+    Some((key, if *pick == Pick::Look { seen } else { newest }, changed))
 }
 
 /// The writers that a read must wait for, in order. Those that may take long are asked.

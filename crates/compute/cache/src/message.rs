@@ -10,7 +10,7 @@ use tidepool_base::{
 use tidepool_btree::{Link, Page, Position};
 use tidepool_protocol::intent::{Uncommitted, WriterId};
 use tidepool_protocol::prepared::Hold;
-use tidepool_protocol::{LockMode, LockedRow, Pick, Premise};
+use tidepool_protocol::{LockMode, LockedRow, Pick, Premise, Taken};
 
 use crate::bookings::{Place, Turn};
 use crate::contents::Contents;
@@ -99,6 +99,7 @@ pub enum Action {
         mode: LockMode,
         count: u32,
         pick: Pick,
+        snapshot: Timestamp,
         /// See [`Want::outwaits_ended`].
         outwaits_ended: bool,
     },
@@ -438,11 +439,12 @@ impl Operation {
             }
             Action::Scan { range, snapshot: through, .. }
             | Action::Validate { range, through, .. } => (range.clone(), Sight::Through(*through)),
-            Action::Lock { key, want: Want { outwaits_ended: true, .. }, .. } => {
-                (KeyRange::only(key.clone()), Sight::EndedBefore(self.transaction, self.ticket))
-            }
-            Action::LockFirst { range, .. } => {
-                (range.clone(), Sight::EndedBefore(self.transaction, self.ticket))
+            Action::Lock { key, want: Want { outwaits_ended: true, .. }, .. } => (
+                KeyRange::only(key.clone()),
+                Sight::EndedBefore(self.transaction, self.ticket, None),
+            ),
+            Action::LockFirst { range, snapshot, .. } => {
+                (range.clone(), Sight::EndedBefore(self.transaction, self.ticket, Some(*snapshot)))
             }
             Action::Lock { key, .. } => {
                 (KeyRange::only(key.clone()), Sight::KnownBefore(self.transaction, self.ticket))
@@ -602,6 +604,7 @@ pub enum Outcome {
         rows: RowBatch,
         rest: Option<KeyRange>,
     },
+    Taken(Box<Taken>),
     Unchanged {
         rest: Option<KeyRange>,
     },
@@ -690,7 +693,8 @@ pub enum Sight {
     /// Those that had asked for their timestamp when this operation arrived.
     StampedBefore(TransactionId, Ticket),
     /// `KnownBefore`, and rollbacks too. It is about all their locks, and not only those that write.
-    EndedBefore(TransactionId, Ticket),
+    /// With a snapshot, it has all through that as well.
+    EndedBefore(TransactionId, Ticket, Option<Timestamp>),
 }
 
 impl Sight {

@@ -3,6 +3,9 @@
 //! Asking row by row, a worker would chase the head for ever. So [`Action::LockFirst`] chooses at the
 //! leaf, and moves right by itself until it has locked something.
 //!
+//! **Invariant.** A taker gets only rows of its snapshot, and passes one of those only if another transaction has locked it
+//! since. So it never sees half of a commit, however many leaves and requests it takes.
+//!
 //! Behind the head lie leaves that are empty, but can't be retired for some seconds: hundreds, on a
 //! busy queue. An operation that crosses one earns its node a *vacancy*. That is a read right like a
 //! copy, and is revoked like one before anyone may lock a key there. So a node can skip its vacancies
@@ -15,6 +18,7 @@
 //! (`sharers.rs`), or one could come after its heir's revocation.
 
 use tidepool_base::{Incarnation, Key, KeyRange, Shortcut};
+use tidepool_protocol::Taken;
 
 use crate::contents::Contents;
 use crate::message::{Action, Message, Operation, Outcome};
@@ -32,10 +36,12 @@ impl Pool {
         let Contents { page, locks, .. } = &mut self.owned[index].contents;
 
         let caller = operation.caller();
-        let Action::LockFirst { range, mode, count, pick, .. } = &mut operation.action else {
+        let Action::LockFirst { range, mode, count, pick, snapshot, .. } = &mut operation.action
+        else {
             unreachable!()
         };
-        let rows = locks.lock_first(caller, range, *mode, (*count, pick), page);
+        let (rows, changed) =
+            locks.lock_first(caller, range, *mode, (*count, pick, *snapshot), page);
         let next = match rows.iter().last() {
             Some((last, _)) if rows.len() == *count as usize => Some(Key::from(last).successor()),
             _ => page.range.end.clone(),
@@ -53,7 +59,9 @@ impl Pool {
                 }
                 return Some((operation, right));
             }
-            rest => site.outbox.answer(caller, Outcome::Rows { rows, rest }),
+            rest => {
+                site.outbox.answer(caller, Outcome::Taken(Taken { rows, changed, rest }.into()))
+            }
         }
         None
     }

@@ -3,7 +3,7 @@
 //! The router runs nothing. Each of its methods returns the operation that is to be sent off next: the
 //! one that it was given, an errand that this must wait for, or none.
 
-use tidepool_base::{Key, PageId, RowBatch, TreeId};
+use tidepool_base::{Key, PageId, TreeId};
 use tidepool_btree::{Link, Page, Position, ROOT};
 
 use crate::detour::{ON_FOOT, take_shortcut, walk_to};
@@ -120,7 +120,7 @@ impl Router {
         operation.steps = 0;
         match next {
             _ if is_empty => {
-                let nothing = Outcome::Rows { rows: RowBatch::default(), rest: None };
+                let nothing = Outcome::Taken(Box::default());
                 site.outbox.answer(operation.caller(), nothing);
             }
             // By way of the queue, since a walk may be longer than the stack is deep.

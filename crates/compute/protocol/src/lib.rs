@@ -21,7 +21,7 @@ pub use post::{POST_BELL, Post, Roster};
 pub use premise::Premise;
 pub use request::{
     Awaited, Booking, Commit, Cost, KeyLock, LONG_WAIT, LockMode, LockedRow, Pick, Proviso,
-    ReadSet, Reply, Request, RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, WaitPolicy,
-    Write, closed_mark, standby_mark,
+    ReadSet, Reply, Request, RowKey, SampledLeaf, Scan, Span, TableLock, TableLockMode, Taken,
+    WaitPolicy, Write, closed_mark, standby_mark,
 };
 pub use schema::{ChangedTopic, Redefinition, Reliance, SchemaPremise, TopicHash, TopicSet};

@@ -11,13 +11,22 @@ use crate::Premise;
 use crate::intent::{Step, Uncommitted, WriterId};
 use crate::prepared::{Holdings, TwoPhase};
 
+/// What a [`Request::LockFirst`] has found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    pub rows: RowBatch,
+    /// For each row, as in [`LockedRow::changed`].
+    pub changed: Vec<Timestamp>,
+    pub rest: Option<KeyRange>,
+}
+
 /// What a [`Request::LockFirst`] does with the free rows that it finds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pick {
     Any,
     /// It passes over all keys but these, which are in order.
     Among(Vec<Key>),
-    /// It returns them, and locks none.
+    /// It returns them as the snapshot sees them, and locks none.
     Look,
 }
 
@@ -131,14 +140,15 @@ pub enum Request {
         mode: LockMode,
         wait: WaitPolicy,
     },
-    /// The head of a queue: locks up to `count` of the first rows of a range that no one else has
-    /// locked, as they are now. The reply is `Scanned`, and has rows unless it has no rest.
+    /// The head of a queue: locks up to `count` of the first rows of a range that `snapshot` sees, that are still there,
+    /// and that no one else has locked. The reply is `Taken`, and has rows unless it has no rest.
     LockFirst {
         tree: TreeId,
         range: KeyRange,
         mode: LockMode,
         count: u32,
         pick: Pick,
+        snapshot: Timestamp,
     },
     /// Gives up all locks and reservations on these keys.
     Unlock(Vec<RowKey>),
@@ -272,6 +282,7 @@ pub enum Reply {
         rows: RowBatch,
         rest: Option<KeyRange>,
     },
+    Taken(Taken),
     /// In the order asked. `None` is a row that [`WaitPolicy::Skip`] skipped.
     Locked(Vec<Option<LockedRow>>),
     /// `Locked`, where these increments have only been booked.

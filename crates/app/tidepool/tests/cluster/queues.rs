@@ -141,3 +141,68 @@ fn a_job_that_is_put_behind_the_head_is_the_next_to_be_taken() {
         assert_eq!(rows(&mut clients[turn % 3], &dequeue(head, 1)), [late.to_string()]);
     }
 }
+
+#[test]
+fn a_lone_worker_gets_both_jobs_of_a_commit_or_neither() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (mut worker, mut clerk) = (cluster.connect(0), cluster.connect(1));
+    rows(&mut worker, &format!("{QUEUE}; {}", enqueue(2, 999)));
+    // The rows between the two jobs are another's, and take the worker many steps to pass.
+    let mut holder = cluster.connect(1);
+    rows(&mut holder, "BEGIN; SELECT FROM queue FOR UPDATE");
+    let commit = format!("{}; {}", enqueue(1, 1), enqueue(1000, 1000));
+    for head in HEADS.into_iter().chain(["WHERE rank % 999 = 1 ORDER BY id"]) {
+        let mut taken = 0;
+        std::thread::scope(|scope| {
+            let clerk = scope.spawn(|| {
+                for _ in 0..60 {
+                    rows(&mut clerk, &commit);
+                    while rows(&mut clerk, "SELECT FROM queue WHERE id IN (1, 1000)").len() == 2 {}
+                }
+            });
+            while !clerk.is_finished() {
+                let mut jobs = rows(&mut worker, &dequeue(head, 2));
+                jobs.sort();
+                taken += jobs.len();
+                if !jobs.is_empty() && jobs != ["1", "1000"] {
+                    rows(&mut worker, "DELETE FROM queue WHERE id IN (1, 1000)");
+                }
+            }
+        });
+        assert_eq!(taken, 120, "{head}");
+    }
+}
+
+#[test]
+fn a_claim_goes_by_its_snapshot_and_checks_a_newer_version_again() {
+    let cluster = start("--nodes 2");
+    let (mut worker, mut clerk) = (cluster.connect(0), cluster.connect(1));
+    let held = "CREATE FUNCTION held() RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM pg_advisory_xact_lock_shared(1); RETURN QUERY SELECT generate_series(1, 595); END $$;
+        CREATE TABLE once AS SELECT 1";
+    rows(&mut clerk, &format!("{QUEUE}; {held}"));
+    let fill = format!(
+        "DELETE FROM queue; {}; UPDATE queue SET state = 'old' WHERE id = 596",
+        enqueue(1, 600)
+    );
+    let changes = "UPDATE queue SET state = 'new' WHERE id = 596; UPDATE queue SET state = 'old' WHERE id = 597;
+        UPDATE queue SET pad = 'newer' WHERE id = 598; DELETE FROM queue WHERE id = 599";
+    for key in ["id", "rank"] {
+        let claim = format!(
+            "SELECT id, left(pad, 5) FROM queue WHERE state = 'new' AND id NOT IN (SELECT held FROM once, held())
+             ORDER BY {key} LIMIT 9 FOR UPDATE SKIP LOCKED"
+        );
+        rows(&mut clerk, &fill);
+        rows(&mut clerk, "SELECT pg_advisory_lock(1)");
+        let claimed = std::thread::scope(|scope| {
+            let claiming = scope.spawn(|| rows(&mut worker, &claim));
+            eventually("it waits", || {
+                !rows(&mut clerk, "SELECT FROM pg_locks WHERE NOT granted").is_empty()
+            });
+            rows(&mut clerk, changes);
+            rows(&mut clerk, "SELECT pg_advisory_unlock(1)");
+            claiming.join().unwrap()
+        });
+        assert_eq!(claimed, ["598|newer", "600|....."], "{key}");
+    }
+}

@@ -645,7 +645,9 @@ impl Transaction {
                 let sequencer = committing.sequencer;
                 shard.send(sequencer, Message::PassedProbe(probe));
             }
-            Sight::Through(_) if committing.stage == Stage::Stamping => {
+            Sight::Through(_) | Sight::EndedBefore(.., Some(_))
+                if committing.stage == Stage::Stamping =>
+            {
                 committing.probes.push(probe)
             }
             Sight::Through(last)
@@ -653,7 +655,8 @@ impl Transaction {
             {
                 shard.cache.clear(probe)
             }
-            Sight::Through(last) if committing.timestamp <= last => {}
+            Sight::Through(last) | Sight::EndedBefore(.., Some(last))
+                if committing.timestamp <= last => {}
             Sight::KnownBefore(..) | Sight::EndedBefore(..)
                 if committing.stage >= Stage::Logging => {}
             Sight::StampedBefore(..) => {}

@@ -307,8 +307,8 @@ impl Transaction {
                 self.reply(shard, Ok(Reply::Accompanied));
             }
             Request::Lock { rows, mode, wait } => self.start_lock(shard, rows, mode, wait),
-            Request::LockFirst { tree, range, mode, count, pick } => {
-                self.start_lock_first(shard, tree, range, mode, count, pick)
+            Request::LockFirst { tree, range, mode, count, pick, snapshot } => {
+                self.start_lock_first(shard, tree, range, mode, (count, pick, snapshot))
             }
             Request::Unlock(rows) => {
                 self.start_unlock(shard, rows.into_iter().map(|row| (row, Locks::All)))

@@ -1,7 +1,7 @@
 //! [`Request::LockFirst`]: one operation, which finds its own way
 //! to the head of the queue (`compute/cache/src/queue.rs`).
 
-use tidepool_base::{KeyRange, TreeId};
+use tidepool_base::{KeyRange, Timestamp, TreeId};
 use tidepool_cache::{Action, Location, Outcome, Ticket};
 use tidepool_protocol::{LockMode, Pick, Premise, Reply, Request, RowKey};
 
@@ -23,12 +23,13 @@ pub struct Taking {
     mode: LockMode,
     count: u32,
     pick: Pick,
+    snapshot: Timestamp,
 }
 
 impl Taking {
     pub fn into_request(self) -> Request {
-        let Taking { tree, range, mode, count, pick, .. } = self;
-        Request::LockFirst { tree, range, mode, count, pick }
+        let Taking { tree, range, mode, count, pick, snapshot, .. } = self;
+        Request::LockFirst { tree, range, mode, count, pick, snapshot }
     }
 }
 
@@ -39,8 +40,7 @@ impl Transaction {
         tree: TreeId,
         range: KeyRange,
         mode: LockMode,
-        count: u32,
-        pick: Pick,
+        (count, pick, snapshot): (u32, Pick, Timestamp),
     ) {
         let ticket = self.tickets.take(1);
         let has_learnt = match self.queue {
@@ -48,9 +48,18 @@ impl Transaction {
             _ => self.extent() > 0 || !self.held.is_empty(),
         };
         self.queue = Some(Queue { tree, has_learnt });
-        let taking = Taking { ticket, tree, range: range.clone(), mode, count, pick: pick.clone() };
+        let taking = Taking {
+            ticket,
+            tree,
+            range: range.clone(),
+            mode,
+            count,
+            pick: pick.clone(),
+            snapshot,
+        };
         self.work = Work::Taking(taking);
-        let action = Action::LockFirst { range, mode, count, pick, outwaits_ended: has_learnt };
+        let action =
+            Action::LockFirst { range, mode, count, pick, snapshot, outwaits_ended: has_learnt };
         shard.cache.submit(self.id, ticket, tree, None, action);
     }
 
@@ -70,16 +79,16 @@ impl Transaction {
         }
         let has_locked = *pick != Pick::Look;
         self.work = Work::Idle;
-        let Outcome::Rows { rows, rest } = outcome else {
+        let Outcome::Taken(taken) = outcome else {
             return self.reply(shard, Err(error_of(&outcome)));
         };
-        for (key, _) in rows.iter().filter(|_| has_locked) {
+        for (key, _) in taken.rows.iter().filter(|_| has_locked) {
             let row = RowKey { tree, key: key.into() };
             self.held.add(row, mode, Premise::Any, location).is_taken = true;
         }
         match self.failure {
             Some(_) => self.conclude(shard),
-            None => self.reply(shard, Ok(Reply::Scanned { rows, rest })),
+            None => self.reply(shard, Ok(Reply::Taken(*taken))),
         }
     }
 }

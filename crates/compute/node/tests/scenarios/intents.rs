@@ -93,10 +93,13 @@ fn head(cluster: &mut Cluster) -> Vec<i64> {
             mode,
             count: 1,
             pick: tidepool_protocol::Pick::Any,
+            snapshot: tidepool_base::Timestamp::MAX,
         },
     );
     cluster.ask(taker, Request::LetGo).unwrap();
-    let Ok(Reply::Scanned { rows, .. }) = answer else { panic!("{answer:?} to a taker") };
+    let Ok(Reply::Taken(tidepool_protocol::Taken { rows, .. })) = answer else {
+        panic!("{answer:?} to a taker")
+    };
     rows.iter().map(|(_, row)| value_of(row)).collect()
 }
 

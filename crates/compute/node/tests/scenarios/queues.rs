@@ -32,9 +32,12 @@ fn take_on(cluster: &mut Cluster, node: u32) -> (TransactionId, i64) {
             mode,
             count: 1,
             pick: tidepool_protocol::Pick::Any,
+            snapshot: tidepool_base::Timestamp::MAX,
         },
     );
-    let Ok(Reply::Scanned { rows, .. }) = answer else { panic!("{answer:?} to a taker") };
+    let Ok(Reply::Taken(tidepool_protocol::Taken { rows, .. })) = answer else {
+        panic!("{answer:?} to a taker")
+    };
     (worker, value_of(rows.iter().next().expect("there is a job").1))
 }
 
@@ -101,6 +104,7 @@ fn a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way() {
         mode,
         count: 1,
         pick: tidepool_protocol::Pick::Any,
+        snapshot: tidepool_base::Timestamp::MAX,
     };
     let own_up = Request::TryAcquire(vec![(key(0), LockMode::ForUpdate, Premise::Any)]);
     for requests in [
@@ -120,7 +124,9 @@ fn a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way() {
         cluster.submit(taker, take(LockMode::ForUpdate));
         (0..20).for_each(|_| cluster.step());
         cluster.slow_link = None;
-        let Ok(Reply::Scanned { rows, .. }) = cluster.answer(taker) else { panic!("no job") };
+        let Ok(Reply::Taken(tidepool_protocol::Taken { rows, .. })) = cluster.answer(taker) else {
+            panic!("no job")
+        };
         assert_eq!(value_of(rows.iter().next().unwrap().1), 0);
     }
 }
@@ -129,7 +135,14 @@ fn a_job_is_not_passed_while_the_release_of_an_ended_holder_is_on_its_way() {
 fn whoever_gets_a_row_of_a_taker_that_has_not_committed_finds_its_job_free() {
     let take = || {
         let (range, mode) = (KeyRange::default(), LockMode::ForUpdate);
-        Request::LockFirst { tree: TREE, range, mode, count: 1, pick: tidepool_protocol::Pick::Any }
+        Request::LockFirst {
+            tree: TREE,
+            range,
+            mode,
+            count: 1,
+            pick: tidepool_protocol::Pick::Any,
+            snapshot: tidepool_base::Timestamp::MAX,
+        }
     };
     let refused = commit([Write { claim: Premise::Absent, ..put(1, 9) }]);
     let passes_job = |last_request: &Option<Request>| {
@@ -175,7 +188,9 @@ fn whoever_gets_a_row_of_a_taker_that_has_not_committed_finds_its_job_free() {
         cluster.submit(taker, take());
         (0..20).for_each(|_| cluster.step());
         cluster.slow_link = None;
-        let Ok(Reply::Scanned { rows, .. }) = cluster.answer(taker) else { panic!("no job") };
+        let Ok(Reply::Taken(tidepool_protocol::Taken { rows, .. })) = cluster.answer(taker) else {
+            panic!("no job")
+        };
         heirs.into_iter().for_each(|heir| drop(cluster.answer(heir).unwrap()));
         is_over && value_of(rows.iter().next().unwrap().1) != 0
     };
@@ -202,6 +217,7 @@ fn a_taker_asks_nothing_of_one_that_has_taken_a_job_and_deleted_it() {
                 mode,
                 count: 1,
                 pick: tidepool_protocol::Pick::Any,
+                snapshot: tidepool_base::Timestamp::MAX,
             },
         )
         .unwrap();
@@ -253,8 +269,12 @@ fn a_taker_waits_for_its_install_only_if_it_leaves_the_job_there() {
             mode: LockMode::ForUpdate,
             count: 1,
             pick: tidepool_protocol::Pick::Any,
+            snapshot: tidepool_base::Timestamp::MAX,
         };
-        let Ok(Reply::Scanned { rows, .. }) = cluster.ask(taker, take) else { panic!("no job") };
+        let Ok(Reply::Taken(tidepool_protocol::Taken { rows, .. })) = cluster.ask(taker, take)
+        else {
+            panic!("no job")
+        };
         let job = value_of(rows.iter().next().unwrap().1);
         let write = if leaves_it { put(job as u32, job) } else { delete(job as u32) };
         let writes = [Write { claim: Premise::Held, ..write }, put(u32::MAX, 0)];

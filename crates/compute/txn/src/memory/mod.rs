@@ -412,25 +412,31 @@ impl Database {
                 }
                 self.scan(id, scan)?
             }
-            Request::LockFirst { tree, range, mode, count, pick } => {
+            Request::LockFirst { tree, range, mode, count, pick, snapshot } => {
                 let entries = entries_in(self.tree(*tree)?, range);
                 let keys = entries.map(|(key, _)| RowKey { tree: *tree, key: key.clone() });
                 let is_free = |row: &RowKey| {
                     pick.admits(&row.key)
+                        && self.read(row, *snapshot).is_ok_and(|it| it.row.is_some())
                         && !self.intents.contains_key(&(id, row.clone()))
                         && self.peek(id, row, *mode).is_some_and(|it| it.row.is_some())
                 };
                 let taken: Vec<_> = keys.filter(is_free).take(*count as usize).collect();
-                let mut rows = RowBatch::default();
+                let (mut rows, mut changed) = (RowBatch::default(), Vec::new());
                 for row in &taken {
                     let found = match pick {
-                        crate::Pick::Look => self.peek(id, row, *mode),
-                        _ => Some(self.lock(id, row, *mode)?),
+                        crate::Pick::Look => self.read(row, *snapshot)?,
+                        _ => self.lock(id, row, *mode)?,
                     };
-                    rows.push(&row.key, &found.and_then(|it| it.row).expect("it was just seen"));
+                    rows.push(&row.key, &found.row.expect("it was just seen"));
+                    changed.push(found.changed);
                 }
                 let after = |row: &RowKey| KeyRange { start: row.key.successor(), ..range.clone() };
-                Reply::Scanned { rows, rest: taken.last().map(after) }
+                Reply::Taken(tidepool_protocol::Taken {
+                    rows,
+                    changed,
+                    rest: taken.last().map(after),
+                })
             }
             Request::Lock { rows, mode, wait: WaitPolicy::Peek | WaitPolicy::Probe } => {
                 Reply::Locked(rows.iter().map(|row| self.peek(id, row, *mode)).collect())

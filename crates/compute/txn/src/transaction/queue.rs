@@ -1,6 +1,7 @@
 //! NOWAIT, and SKIP LOCKED without a round trip for each row that is skipped.
 
-use tidepool_base::{Change, KeyRange, RowBatch, Shortcut, Timestamp, TreeId};
+use tidepool_base::{Change, KeyRange, RowBatch, Shortcut, TreeId};
+use tidepool_protocol::Taken;
 
 use super::buffer::Slot;
 use super::{Isolation, Locked, Result, Transaction, View};
@@ -82,8 +83,8 @@ impl View {
         lock_at_any_width(rows, ask, |found| found.map(|it| it.row.is_some())).await
     }
 
-    /// Whether [`Self::lock_first`] sees all that this view could: the newest rows, and none of the
-    /// transaction's own.
+    /// Whether [`Self::lock_first`] will do for this view. It sees none of the transaction's own rows, and it passes the index entries
+    /// that have gone since the snapshot, so that must be a new one.
     pub fn may_lock_first(&self, tree: TreeId) -> bool {
         let transaction = self.transaction();
         Shortcut::QueueHeads.is_on()
@@ -93,7 +94,7 @@ impl View {
             && !transaction.has_touched(tree)
     }
 
-    /// Locks up to `count` of the first free rows of a range. Returns them, and the rest of it.
+    /// Locks up to `count` of the first free rows that the view sees in a range. Returns them, and the rest of it.
     pub async fn lock_first(
         &self,
         tree: TreeId,
@@ -106,42 +107,24 @@ impl View {
         // The statement may have made it spill. It must not take a key that a batch is about to write.
         transaction.wait_for_batches(0).await?;
         let only_looks = pick == Pick::Look;
-        let request = Request::LockFirst { tree, range, mode, count, pick };
+        let snapshot = self.snapshot().await?;
+        let request = Request::LockFirst { tree, range, mode, count, pick, snapshot };
         let reply = transaction.request(request).await?;
-        let Reply::Scanned { rows, rest } = reply else { unreachable!("{reply:?} to a lock") };
+        let Reply::Taken(Taken { rows, changed, rest }) = reply else {
+            unreachable!("{reply:?} to a taker")
+        };
         if only_looks {
             return Ok((rows, rest));
         }
-        let mut taken = Vec::new();
         transaction.state().has_taken = true;
-        for (key, row) in rows.iter() {
+        for ((key, row), changed) in rows.iter().zip(changed) {
             let (at, mut state) = (RowKey { tree, key: key.into() }, transaction.usable_state()?);
-
             let position = state.buffer.touch(&at)?;
-
             state.note_requested(position);
-            // Any snapshot that is taken after the lock sees this row.
-            let locked = LockedRow { row: Some(row.into()), changed: Timestamp::ZERO };
-            state.record_lock(position, mode, locked);
+            state.record_lock(position, mode, LockedRow { row: Some(row.into()), changed });
             state.buffer.slot(position).is_taken = true;
-            taken.push(position);
-        }
-        // One from before may not, and only an ordinary lock tells when the row was written.
-        if transaction.state().views.has_own_snapshot() {
-            Box::pin(transaction.lock_slots(&taken, mode, WaitPolicy::Wait)).await?;
         }
         Ok((rows, rest))
-    }
-
-    /// Whether the view's snapshot has a row at a key, whatever the transaction has found there.
-    pub async fn sees_committed(&self, row: &RowKey) -> Result<bool> {
-        let request = Request::Read {
-            rows: vec![row.clone()],
-            snapshot: self.snapshot().await?,
-            is_guess: false,
-        };
-        let reply = self.transaction().request(request).await?;
-        Ok(matches!(reply, Reply::Rows(rows) if rows[0].is_some()))
     }
 
     /// Whether each key has a row that could be locked at once. One round trip.

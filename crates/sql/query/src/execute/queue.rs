@@ -1,5 +1,5 @@
-//! A scan that takes the head of a queue. It has no snapshot, and locks each row before it gives it,
-//! so that the SKIP LOCKED above it has nothing left to ask.
+//! A scan that takes the head of a queue. It locks each row before it gives it, so that the SKIP LOCKED above it has
+//! nothing left to ask. Like any scan it gives the snapshot's version, and leaves it to that lock to check a newer one.
 
 use std::collections::VecDeque;
 
@@ -51,13 +51,17 @@ impl<'p> QueueScan<'p> {
         let ranges = match &mut self.ranges {
             Some(ranges) => ranges,
             None => {
-                self.ranges.insert(ranges(self.scan, run, host).await?.into_iter().rev().collect())
+                let all = ranges(self.scan, run, host).await?;
+                // A bound's subquery may have taken the snapshot long ago.
+                if self.sieve.is_some() && all.len() > MAX_SIFTED_RANGES
+                    || run.view().has_snapshot()
+                {
+                    self.scan_ordinarily(run);
+                    return Ok(());
+                }
+                self.ranges.insert(all.into_iter().rev().collect())
             }
         };
-        if self.sieve.is_some() && ranges.len() > MAX_SIFTED_RANGES {
-            self.scan_ordinarily(run);
-            return Ok(());
-        }
         let Some(mut range) = ranges.pop() else { return Ok(()) };
         if self.misses >= MISSES_BEFORE_PEEKING {
             let Some(free) = self.first_free(&range, run).await? else { return Ok(()) };
@@ -80,7 +84,7 @@ impl<'p> QueueScan<'p> {
         // The holder of a row needs its entry to commit. So those go back before the statement can wait.
         for (key, entry) in batch.iter() {
             let at = self.row_key(key, entry)?;
-            if let Some(row) = self.lock_row(&at, run, host).await? {
+            if let Some(row) = self.lock_row(&at, run).await? {
                 self.taken.push_back((at, row));
                 self.misses = 0;
             } else {
@@ -131,12 +135,7 @@ impl<'p> QueueScan<'p> {
     }
 
     /// An index entry's lock only keeps other takers away. Anyone may have locked its row.
-    async fn lock_row(
-        &self,
-        at: &RowKey,
-        run: &mut Run<'p>,
-        host: &mut dyn Host,
-    ) -> Result<Option<Row>> {
+    async fn lock_row(&self, at: &RowKey, run: &mut Run<'p>) -> Result<Option<Row>> {
         let mut locked = run.view().lock(at, self.mode, WaitPolicy::Skip).await?;
         if locked.is_none() {
             // The lock may be that of an acknowledged commit, which a read waits for.
@@ -144,18 +143,14 @@ impl<'p> QueueScan<'p> {
             locked = run.view().lock_for_client(at, self.mode, WaitPolicy::Skip).await?;
         }
         let Some(locked) = locked else { return Ok(None) };
-        let mut is_wanted = locked.row.is_some();
-        // It may have changed since it was sifted.
-        if let Some(row) = locked.row.as_ref().filter(|_| self.sieve.is_some()) {
-            load(self.node, self.scan, &at.key, row, run)?;
-            is_wanted = run.check(host, &self.scan.sieve).await?;
-        }
-        // If the statement has taken a snapshot since it began, the row must be in it.
-        if !is_wanted || run.view().has_snapshot() && !run.view().sees_committed(at).await? {
+        let seen = match locked.row {
+            Some(_) if locked.changed => run.view().get(at).await?,
+            newest => newest,
+        };
+        if seen.is_none() {
             run.view().transaction().end_use(at, locked.lock).await?;
-            return Ok(None);
         }
-        Ok(locked.row)
+        Ok(seen)
     }
 }
 
@@ -171,7 +166,7 @@ impl<'p> Operator<'p> for QueueScan<'p> {
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
-        // Only a snapshot keeps a later fetch from rows that have come since the first.
+        // A later fetch must find the rows whose entries have moved since the first.
         let outlasts_fetch =
             run.is_read_in_part && !(1..=run.first_fetch_rows.max(1)).contains(&self.expected_rows);
         if outlasts_fetch && self.ranges.is_none() && self.ordinary.is_none() {

@@ -1,6 +1,6 @@
 //! Finding the rows at the head of a queue that meet a taker's further conditions, without locking any.
 //!
-//! **Invariant.** A taker asks the owner only for keys whose rows have met all its conditions during the statement. So it
+//! **Invariant.** A taker asks the owner only for keys whose rows meet all its conditions in its snapshot. So it
 //! keeps no one from a row that it does not want, unless that row has just changed, as in PostgreSQL.
 
 use std::collections::VecDeque;
@@ -85,7 +85,7 @@ impl<'p> Sieve<'p> {
         host: &mut dyn Host,
     ) -> Result<()> {
         let scan = self.scan;
-        let mut scanner = run.view().transaction().latest_view().scan(tree_of(scan), range, false);
+        let mut scanner = run.view().scan(tree_of(scan), range, false);
         let carried = Vec::from_iter(scan.of.all());
         let wishes = Wishes { carried: &carried, join_filters: &[], bound: None, aggregate: None };
         if scan.access.index.is_none()
@@ -119,7 +119,7 @@ impl<'p> Sieve<'p> {
             if needs_rows {
                 if rows.len() == 0 {
                     let some = &behind[at..behind.len().min(at + wanted)];
-                    rows = run.view().transaction().latest_view().get_some(some).await?.into_iter();
+                    rows = run.view().get_some(some).await?.into_iter();
                 }
                 let Some(row) = rows.next().flatten() else { continue };
                 load(node, scan, &behind[at].key, &row, run)?;

@@ -3,7 +3,7 @@
 //! An owner locks the first free keys of a range, and knows no conditions. A row that was locked
 //! only to be turned down would be skipped meanwhile by a worker that wanted it. So any conditions
 //! that the range leaves open are tried first, on rows that are not locked (`execute/sieve.rs`).
-//! And there must be a LIMIT: such a scan has no snapshot, and would go on for as long as others add rows.
+//! And there must be a LIMIT, which says how many rows to lock.
 
 use tidepool_base::Shortcut;
 use tidepool_txn::{LockMode, WaitPolicy};
