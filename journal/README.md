@@ -26,6 +26,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Handing a hot row over when COMMIT arrives](handing-over-at-commit.md)
 - [Naming the next holder of a hot row in advance](nominating-the-next-holder.md)
 - [A hot row's frames go first, and its waiters stand in cohorts](cohorts.md)
+- [A row's locks cost the same in any crowd](crowds-at-one-row.md)
 - [Passing on a hot row before its writer commits](passing-hot-rows-on.md)
 - [Rehearsing a transaction, so that any spelling can join a chain](rehearsals.md)
 - [Chains under overload](overloaded-chains.md)

@@ -53,6 +53,11 @@ impl Page {
         self.leaf().is_some_and(|leaf| leaf.sizes().next().is_some())
     }
 
+    /// A leaf's, in order.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.leaf().into_iter().flat_map(|leaf| leaf.sizes().map(|(key, ..)| key))
+    }
+
     /// Measured on this leaf's rows. It leaves an eighth of each page free for a wrong guess.
     pub fn stride(&self, page_bytes: usize) -> Option<Stride> {
         let mut rows = self.leaf()?.sizes();

@@ -24,7 +24,8 @@ use crate::escrow::Terms;
 use crate::message::{Locks, Outcome, Ticket, Want};
 use crate::nomination::Grant;
 use crate::outbox::Caller;
-use crate::row_locks::{RowLocks, Waiter};
+use crate::roster::{Member, Rank, Roster};
+use crate::row_locks::RowLocks;
 
 /// A waiter tells the search for deadlocks of only the first few bookings in its way.
 const MOST_REPORTED: usize = 16;
@@ -38,8 +39,12 @@ impl Place {
         Place(u32::from_le_bytes(self.0).wrapping_add(1).to_le_bytes())
     }
 
+    fn after(self, other: Place) -> i32 {
+        i32::from_le_bytes(self.0).wrapping_sub(i32::from_le_bytes(other.0))
+    }
+
     fn is_before(self, other: Place) -> bool {
-        i32::from_le_bytes(self.0).wrapping_sub(i32::from_le_bytes(other.0)) < 0
+        self.after(other) < 0
     }
 }
 
@@ -75,13 +80,35 @@ struct Booking {
     terms: Option<Terms>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct BookingKind {
+    is_open: bool,
+    has_terms: bool,
+}
+
+impl Member for Booking {
+    type Kind = BookingKind;
+
+    fn kind(&self) -> BookingKind {
+        BookingKind { is_open: self.is_open, has_terms: self.terms.is_some() }
+    }
+
+    fn transaction(&self) -> TransactionId {
+        self.transaction
+    }
+
+    fn terms(&self) -> Option<&Terms> {
+        self.terms.as_ref()
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Bookings {
     /// By their places.
-    all: Vec<Booking>,
+    all: Roster<Booking, 0>,
     last: Place,
-    /// How many come before the first that is open.
-    closed: u32,
+    /// How far `last` has moved in all, which does not wrap around.
+    distance: i64,
 }
 
 impl Want {
@@ -104,10 +131,6 @@ impl Want {
             && self.shares_row()
     }
 
-    pub(crate) fn is_booked_before(&self, other: &Want) -> bool {
-        matches!((self.turn, other.turn), (Turn::Booked(own), Turn::Booked(other)) if own.is_before(other))
-    }
-
     pub(crate) fn takes_turn(&self) -> bool {
         matches!(self.turn, Turn::Booked(_))
     }
@@ -123,22 +146,31 @@ impl Bookings {
     }
 
     pub fn has(&self, transaction: TransactionId) -> bool {
-        self.all.iter().any(|it| it.transaction == transaction)
+        self.all.of(transaction).next().is_some()
     }
 
     pub fn first_open(&self) -> Option<Place> {
-        self.all.get(self.closed as usize).map(|it| it.place)
+        self.all.first(0, |it| it.is_open).map(|(_, it)| it.place)
     }
 
-    fn count_closed(&mut self) {
-        self.closed = self.all.iter().take_while(|it| !it.is_open).count() as u32;
+    /// Ranks are in the order of places, and leave room for those that share one.
+    pub fn rank_of(&self, place: Place) -> Rank {
+        let distance = self.distance + i64::from(place.after(self.last));
+        Rank::from(distance.abs_diff(i64::MIN)) << 32
+    }
+
+    fn insert(&mut self, booking: Booking) {
+        if self.is_empty() || self.last.is_before(booking.place) {
+            self.distance += i64::from(booking.place.after(self.last));
+            self.last = booking.place;
+        }
+        self.all.insert(self.rank_of(booking.place), booking);
     }
 
     /// Those beside which an increment must fit.
-    fn counted_by(&self, want: &Want) -> impl Iterator<Item = (TransactionId, &Terms)> {
+    fn counted_by(want: &Want) -> impl Fn(BookingKind) -> bool + use<> {
         let counts_closed = !matches!(want.turn, Turn::Lazy { is_holding: true, .. });
-        let counted = self.all.iter().filter(move |it| it.is_open || counts_closed);
-        counted.filter_map(|it| Some((it.transaction, it.terms.as_ref()?)))
+        move |it| it.has_terms && (it.is_open || counts_closed)
     }
 
     /// The first few whose ends may let an increment fit.
@@ -147,7 +179,7 @@ impl Bookings {
         transaction: TransactionId,
         want: &Want,
     ) -> impl Iterator<Item = TransactionId> {
-        let all = self.counted_by(want).map(|(rival, _)| rival);
+        let all = self.all.in_order(Bookings::counted_by(want)).map(|it| it.transaction);
         all.filter(move |it| *it != transaction).take(MOST_REPORTED)
     }
 
@@ -163,12 +195,8 @@ impl Bookings {
             }
             _ => (None, false),
         };
-        let candidates = &self.all[if only_open { self.closed as usize } else { 0 }..];
-        let earlier = candidates
-            .iter()
-            .take_while(move |it| before.is_some_and(|own| it.place.is_before(own)));
-        earlier
-            .filter(move |it| it.is_open || !only_open)
+        (self.all.in_order(move |it| it.is_open || !only_open))
+            .take_while(move |it| before.is_some_and(|own| it.place.is_before(own)))
             .map(|it| it.transaction)
             .take(MOST_REPORTED)
     }
@@ -180,43 +208,32 @@ impl Bookings {
 
     /// Says whether that changes anything.
     pub fn set_open(&mut self, transaction: TransactionId, is_open: bool) -> bool {
-        let own = self.all.iter_mut().filter(|it| it.transaction == transaction);
-        let changes = own
-            .map(|it| std::mem::replace(&mut it.is_open, is_open))
-            .filter(|was| *was != is_open)
-            .count();
-        self.count_closed();
-        changes > 0
+        self.all.change_own(transaction, |it| it.is_open != is_open, |it| it.is_open = is_open) > 0
     }
 
     /// For a transaction that has been granted a reservation.
     pub fn note_reserved(&mut self, transaction: TransactionId) {
-        self.all
-            .iter_mut()
-            .filter(|it| it.transaction == transaction)
-            .for_each(|it| it.terms = None);
+        self.all.change_own(transaction, |it| it.terms.is_some(), |it| it.terms = None);
     }
 
     pub fn release(&mut self, transaction: TransactionId, released: Locks) {
-        self.all.retain(|it| {
-            it.transaction != transaction || !released.include(it.grant, LockMode::NoKeyUpdate)
-        });
-        self.count_closed();
+        self.all.remove_own(transaction, |it| released.include(it.grant, LockMode::NoKeyUpdate));
     }
 }
 
 impl RowLocks {
     /// For a lock that arrives at a row with bookings. Says whether others may have been waiting for that.
     pub fn line_up(&mut self, transaction: TransactionId, want: &mut Want) -> bool {
-        let is_own = |other| other == transaction || Some(other) == want.principal;
-        let place = self.bookings.all.iter().find(|it| is_own(it.transaction)).map(|it| it.place);
+        let booked = want.names(transaction).flat_map(|name| self.bookings.all.entries_of(name));
+        let place = booked.min_by_key(|(rank, _)| *rank).map(|(_, it)| it.place);
         let was_open = want.turn == Turn::Take && self.bookings.set_open(transaction, false);
-        let own = || self.writers().filter(|it| is_own(it.transaction));
-        want.is_ranked |= want.shares_row() && own().any(|it| it.is_ranked);
+        let held = want.names(transaction).flat_map(|name| self.holders.of(name));
+        let is_ranked = held.filter(|it| it.kind().is_writer()).map(|it| it.is_ranked).max();
+        want.is_ranked |= want.shares_row() && is_ranked == Some(true);
         want.turn = match (want.turn, place) {
             (Turn::Take, Some(place)) => Turn::Booked(place),
             (Turn::Take, None) | (Turn::Ordinary | Turn::Holding, Some(_)) => Turn::Pass,
-            (Turn::Ordinary | Turn::Holding, None) if own().next().is_some() => Turn::Pass,
+            (Turn::Ordinary | Turn::Holding, None) if is_ranked.is_some() => Turn::Pass,
             (Turn::Ordinary, None) if want.shares_row() => {
                 Turn::Unbooked(self.bookings.last.next())
             }
@@ -227,39 +244,36 @@ impl RowLocks {
 
     /// Ends a deadlock in which `waiting` waits for a booking, if it still does. That booking goes to the end of the line.
     pub fn reorder(&mut self, waiting: Grant, blocker: TransactionId) -> Option<()> {
-        let is_meant =
-            |it: &&mut Waiter| (it.operation.transaction, it.operation.ticket) == waiting;
-        let want = self.waiters.iter_mut().find(is_meant)?.want_mut();
-        let index = self.bookings.all.iter().position(|it| it.transaction == blocker)?;
+        let rank = self.rank_of_waiter(waiting)?;
+        let (booked, _) = self.bookings.all.entries_of(blocker).next()?;
         mark!(waiter_passes_booking);
-        if !self.bookings.block(want) {
-            // It waits to see whether its amount fits.
-            self.bookings.all[index].terms = None;
-            return Some(());
-        }
-        let Bookings { all, last, .. } = &mut self.bookings;
-        *last = last.next();
-        if matches!(want.turn, Turn::Ordinary | Turn::Holding) {
-            want.turn = Turn::Unbooked(*last);
-        }
-        let booking = Booking { place: *last, ..all.remove(index) };
-        all.push(booking);
-        self.bookings.count_closed();
+        let bookings = &mut self.bookings;
+        self.waiters.change(rank, |waiter| {
+            let want = waiter.want_mut();
+            if !bookings.block(want) {
+                // It waits to see whether its amount fits.
+                return bookings.all.change(booked, |it| it.terms = None);
+            }
+            let place = bookings.last.next();
+            if matches!(want.turn, Turn::Ordinary | Turn::Holding) {
+                want.turn = Turn::Unbooked(place);
+            }
+            let booking = Booking { place, ..bookings.all.remove(booked) };
+            bookings.insert(booking);
+        });
         Some(())
     }
 
     /// Whether an increment that has no booking may go past all the waiters.
     pub fn has_only_passable_waiters(&self) -> bool {
         let first_open = self.bookings.first_open();
-        self.waiters.iter().all(|it| it.want().is_passable(first_open))
+        self.waiters.leaders().all(|it| it.want().is_passable(first_open))
     }
 
     /// Whether the row can bear an increment beside its reservations and all its bookings.
     pub fn admits_beside_bookings(&self, want: &Want, terms: &Terms, row: &[u8]) -> bool {
-        let mut all = Terms::default();
-        let reserved = self.holders.iter().filter_map(|it| it.reservation.as_ref());
-        let booked = self.bookings.counted_by(want).map(|(_, terms)| terms);
-        reserved.chain(booked).for_each(|it| all.add(it));
+        let mut all = self.reserved();
+        all.add(&self.bookings.all.sum(Bookings::counted_by(want)));
         all.admits(terms, row)
     }
 
@@ -275,10 +289,8 @@ impl RowLocks {
             // A holder may have broken it. Its turn will tell.
             Turn::Restore(place) if !planted!(booking_loses_its_place) => place,
             Turn::Restore(_) => self.bookings.last.next(),
-            _ if self
-                .holders
-                .iter()
-                .any(|it| it.reservation.is_none() && it.blocks(transaction, want)) =>
+            _ if (self.holders.alike(|it| !it.has_reservation && it.is_in_the_way(want)))
+                .any(|it| !it.is_own_to(transaction, want)) =>
             {
                 return None;
             }
@@ -290,13 +302,7 @@ impl RowLocks {
                 _ => return Some(Outcome::Refused),
             },
         };
-        let Bookings { all, last, .. } = &mut self.bookings;
-        if all.is_empty() || last.is_before(place) {
-            *last = place;
-        }
-        let index = all.partition_point(|it| it.place.is_before(place));
-        all.insert(index, Booking { transaction, grant, place, is_open: true, terms });
-        self.bookings.count_closed();
+        self.bookings.insert(Booking { transaction, grant, place, is_open: true, terms });
         Some(Outcome::Booked(place, leaf.newest(key).1))
     }
 }

@@ -10,6 +10,8 @@
 //! An increment may also set columns, such as `updated_at`. Whichever has the later timestamp then
 //! wins, as it would have after a wait. But it overlaps with none that adds to or guards them.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::{Amount, Edit, Field, Fields, Guard, Increment, planted};
@@ -146,18 +148,66 @@ impl Terms {
         }
     }
 
-    /// Floors, ceilings and columns stay as tight as they were, which is safe. Whoever is turned away by
-    /// them has the sum made afresh.
-    pub fn subtract(&mut self, other: &Terms) {
-        for term in &other.numbers {
-            let index = self.find(term.column).expect("it was added");
-            self.numbers[index].down -= term.down;
-            self.numbers[index].up -= term.up;
+    fn find(&self, column: u16) -> Option<usize> {
+        self.numbers.iter().position(|term| term.column == column)
+    }
+}
+
+/// The sum of many terms, any of which can be taken out again.
+#[derive(Debug, Default)]
+pub struct Tally {
+    columns: BTreeMap<u16, ColumnTally>,
+    /// Of [`Terms::set`] and [`Terms::relied_on`].
+    uses: Counts<(u64, u64)>,
+}
+
+#[derive(Debug, Default)]
+struct ColumnTally {
+    down: i128,
+    up: i128,
+    floors: Counts<i128>,
+    ceilings: Counts<i128>,
+}
+
+/// How often each value occurs.
+type Counts<T> = BTreeMap<T, i32>;
+
+impl Tally {
+    pub fn add(&mut self, terms: &Terms) {
+        self.count(terms, 1);
+    }
+
+    pub fn subtract(&mut self, terms: &Terms) {
+        self.count(terms, -1);
+    }
+
+    fn count(&mut self, terms: &Terms, sign: i32) {
+        fn count<T: Copy + Ord>(counts: &mut Counts<T>, value: T, sign: i32) {
+            let count = counts.entry(value).or_default();
+            *count += sign;
+            if *count == 0 {
+                counts.remove(&value);
+            }
+        }
+        count(&mut self.uses, (terms.set, terms.relied_on), sign);
+        for term in &terms.numbers {
+            let column = self.columns.entry(term.column).or_default();
+            column.down += term.down * i128::from(sign);
+            column.up += term.up * i128::from(sign);
+            count(&mut column.floors, term.floor, sign);
+            count(&mut column.ceilings, term.ceiling, sign);
         }
     }
 
-    fn find(&self, column: u16) -> Option<usize> {
-        self.numbers.iter().position(|term| term.column == column)
+    pub fn sum(&self) -> Terms {
+        let numbers = self.columns.iter().filter_map(|(&column, tally)| {
+            let (floor, ceiling) =
+                (*tally.floors.keys().next_back()?, *tally.ceilings.keys().next()?);
+            Some(Term { column, down: tally.down, up: tally.up, floor, ceiling })
+        });
+        let (set, relied_on) =
+            self.uses.keys().fold((0, 0), |all, it| (all.0 | it.0, all.1 | it.1));
+        Terms { numbers: numbers.collect(), set, relied_on }
     }
 }
 
@@ -184,11 +234,12 @@ mod tests {
     #[test]
     fn debits_are_admitted_until_the_money_could_run_out() {
         let row = balance(100);
-        let mut reserved = adding(-60, &row);
-        assert!(reserved.admits(&adding(-40, &row), &row));
-        assert!(!reserved.admits(&adding(-41, &row), &row));
+        let mut reserved = Tally::default();
+        reserved.add(&adding(-60, &row));
+        assert!(reserved.sum().admits(&adding(-40, &row), &row));
+        assert!(!reserved.sum().admits(&adding(-41, &row), &row));
         reserved.subtract(&adding(-60, &row));
-        assert!(reserved.admits(&adding(-100, &row), &row));
+        assert!(reserved.sum().admits(&adding(-100, &row), &row));
     }
 
     #[test]

@@ -288,7 +288,7 @@ impl PageCache {
                 });
                 outbox.answer(caller, Outcome::Granted(None));
             }
-            Action::Clear { sight } => unblocked = locks.clear(transaction, sight),
+            Action::Clear { sight } => unblocked = locks.clear(transaction, sight, outbox),
             Action::Sample { .. } | Action::Cut { .. } | Action::Drain { .. } => {
                 unreachable!("it leaves no trace, and so has gone ahead")
             }

@@ -19,7 +19,8 @@ use tidepool_base::{TransactionId, planted};
 use tidepool_protocol::Premise;
 
 use crate::message::{Outcome, Want};
-use crate::row_locks::{Holder, RowLocks, Waiter};
+use crate::roster::Member;
+use crate::row_locks::{Holder, HolderKind, RowLocks};
 
 /// What the owner knows of an entry's write.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,25 +58,26 @@ pub struct Unstamped {
     pub has_sharers: bool,
 }
 
-impl Holder {
-    fn effect(&self) -> Effect {
+impl HolderKind {
+    fn effect(self) -> Effect {
         match self {
-            Holder { is_chained: true, .. } => Effect::Image,
-            Holder { reservation: Some(_), .. } => Effect::Increment,
+            HolderKind { is_chained: true, .. } => Effect::Image,
+            HolderKind { has_reservation: true, .. } => Effect::Increment,
             _ => Effect::Unknown,
         }
     }
 
     /// An increment that has the row to itself.
-    pub fn is_sole_increment(&self, state: State) -> bool {
+    pub fn is_sole_increment(self, state: State) -> bool {
         self.effect() == Effect::Increment && !self.is_shared && self.state == state
     }
 
-    fn is_unstamped_sharer(&self) -> bool {
+    fn is_unstamped_sharer(self) -> bool {
         self.is_shared && self.state < State::Stamped
     }
 
-    pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
+    /// Of any transaction but its own.
+    pub fn is_in_the_way(self, want: &Want) -> bool {
         let overlaps = match (&want.premise, self.effect(), want.awaits) {
             (_, _, Awaits::Sharers) => !self.is_unstamped_sharer(),
             _ if self.is_ranked != want.is_ranked && !planted!(sql_rank_shares_with_all) => false,
@@ -83,61 +85,71 @@ impl Holder {
                 self.state >= needed || self.is_shared && !is_exclusive
             }
             (Premise::Successor { may_follow, .. }, Effect::Image, _) => *may_follow,
-            (Premise::Any | Premise::Entry, ..) if self.intent_of.is_some() => true,
+            (Premise::Any | Premise::Entry, ..) if self.is_stand_in => true,
             (Premise::Entry, ..) => self.is_entry,
             _ => false,
         };
-        let is_own = self.transaction == transaction
-            || want.principal == Some(self.transaction)
-            || self.principal == Some(transaction);
-        !is_own && self.mode.conflicts_with(want.mode) && !overlaps
+        self.mode.conflicts_with(want.mode) && !overlaps
+    }
+}
+
+impl Holder {
+    /// Whether it is a lock of the transaction that wants this, or of one that works with it.
+    pub fn is_own_to(&self, transaction: TransactionId, want: &Want) -> bool {
+        want.names(transaction).any(|name| name == self.transaction)
+            || self.principal == Some(transaction)
     }
 }
 
 impl RowLocks {
+    pub fn blockers(
+        &self,
+        transaction: TransactionId,
+        want: &Want,
+    ) -> impl Iterator<Item = &Holder> {
+        let in_the_way = self.holders.alike(|it| it.is_in_the_way(want));
+        in_the_way.filter(move |it| !it.is_own_to(transaction, want))
+    }
+
     /// For an increment that enters now.
     pub fn unstamped_before(&self, transaction: TransactionId, is_shared: bool) -> Unstamped {
-        let others = || self.holders.iter().filter(|it| it.transaction != transaction);
-        let predecessor = others().find(|it| it.is_sole_increment(State::InHand));
+        let other = |test: fn(HolderKind) -> bool| {
+            self.holders.alike(test).map(|it| it.transaction).find(|&it| it != transaction)
+        };
         Unstamped {
-            predecessor: predecessor.map(|it| it.transaction),
+            predecessor: other(|it| it.is_sole_increment(State::InHand)),
             has_sharers: !is_shared
-                && others().any(Holder::is_unstamped_sharer)
+                && other(HolderKind::is_unstamped_sharer).is_some()
                 && !planted!(holder_reads_beside_sharers),
         }
     }
 
-    /// The first waiters, for as long as each can enter behind an entry that is in hand.
-    pub fn early_waiters(&self) -> impl Iterator<Item = &Waiter> {
-        let is_early =
-            |it: &&Waiter| it.want().awaits == Awaits::All(State::InHand) && !it.is_upgrade;
-        self.waiters.iter().take_while(is_early)
-    }
-
-    /// For a long queue. Between one holder and the next, all who share the row go in: that keeps the next from nothing but a read.
-    pub fn let_sharers_go_first(&mut self) {
-        let is_between = self.holders.iter().any(|it| it.is_sole_increment(State::InHand))
-            && self.writers().all(|it| it.state > State::Open);
-        if is_between {
-            let count = self.early_waiters().count();
-            self.waiters.make_contiguous()[..count].sort_by_key(|it| it.reserves(true));
-        }
+    /// Whether one that has had the row to itself has begun its commit, and the next has yet to enter.
+    pub fn is_between_holders(&self) -> bool {
+        self.holders.any(|it| it.is_sole_increment(State::InHand))
+            && !self.holders.any(|it| it.is_writer() && it.state == State::Open)
     }
 
     /// Takes in word that a transaction's increments have reached a state.
     pub fn advance(&mut self, transaction: TransactionId, state: State) {
         self.catch_up_with(transaction);
         // A commit begins only once its predecessor is stamped, though word of that may still be on its way.
-        let is_own = |it: &Holder| it.transaction == transaction;
-        let succeeds = state == State::InHand
-            && self.holders.iter().any(|it| is_own(it) && it.is_sole_increment(State::Open));
-        for holder in self.holders.iter_mut().filter(|it| it.effect() == Effect::Increment) {
-            if is_own(holder) && (state == State::Stamped || !holder.is_shared) {
-                holder.state = holder.state.max(state);
-            } else if succeeds && holder.is_sole_increment(State::InHand) {
-                holder.state = State::Stamped;
-            }
+        if state == State::InHand
+            && self.holders.of(transaction).any(|it| it.kind().is_sole_increment(State::Open))
+        {
+            self.holders.change_alike(
+                |it| it.is_sole_increment(State::InHand),
+                |it| {
+                    it.state = if it.transaction == transaction { it.state } else { State::Stamped }
+                },
+            );
         }
+        let advances = |it: &Holder| {
+            it.kind().effect() == Effect::Increment
+                && it.state < state
+                && (state == State::Stamped || !it.is_shared)
+        };
+        self.holders.change_own(transaction, advances, |it| it.state = state);
     }
 }
 

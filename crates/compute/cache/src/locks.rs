@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+use either::Either::{Left, Right};
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
     Change, Edit, Key, KeyMap, KeyRange, PageId, RowBatch, Timestamp, TransactionId, planted,
@@ -17,36 +18,26 @@ use crate::escrow::Terms;
 use crate::hoards::Hoards;
 use crate::line::{Awaits, State};
 use crate::local_locks::SharedLock;
-use crate::message::{
-    Action, Draft, Locks, Message, OfferId, Operation, Outcome, Probe, Sight, Ticket, Want,
-};
+use crate::message::{Action, Draft, Locks, OfferId, Operation, Outcome, Sight, Ticket, Want};
 use crate::nomination::Grant;
 use crate::outbox::{Caller, Outbox};
 use crate::overtaking::{Overtakers, predecessors};
+use crate::readers::{Reader, Readers, Watch, probe, takes_round};
 use crate::report::{QueuedRow, Wait};
-use crate::row_locks::{Holder, RowLocks, Waiter, refusal_of};
+use crate::roster::Member;
+use crate::row_locks::{Holder, RowLocks, refusal_of};
 use crate::site::Site;
+use crate::waiters::Waiter;
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot. That spares them a 40001.
 const DELETER_PATIENCE: u32 = 4;
 /// Up to here, every pair of a waiter and a holder is reported.
 const MAX_WAITS_OF_A_ROW: usize = 1024;
 
-/// A read that has met locks whose holders may commit at or below its snapshot. A lock granted
-/// after it arrived doesn't matter: its holder's timestamp is yet to be taken, and so is higher.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Reader {
-    pub operation: Operation,
-    range: KeyRange,
-    sight: Sight,
-    /// In order.
-    writers: Vec<TransactionId>,
-}
-
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct LockTable {
     locks: Held,
-    readers: Vec<Reader>,
+    readers: Readers,
     /// Locks that wait for a gap. Its holder waits for no one, so they are in no deadlock.
     held_back: Vec<Operation>,
     overtakers: Overtakers,
@@ -88,12 +79,17 @@ impl Held {
         self.rows_in(range).flat_map(RowLocks::granted).chain(self.gaps_in(range))
     }
 
-    fn keeps_waiting(&self, reader: &Reader, transaction: TransactionId) -> bool {
-        let is_own = |holder: &Holder| holder.transaction == transaction;
-        match reader.sight {
-            Sight::EndedBefore(..) => self.holders_in(&reader.range).any(is_own),
-            _ => self.writers_in(&reader.range).any(is_own),
-        }
+    fn keeps_waiting(
+        &self,
+        Watch { range, sight, .. }: &Watch,
+        transaction: TransactionId,
+    ) -> bool {
+        let matters = |row: &RowLocks, holder: &Holder| match sight {
+            Sight::EndedBefore(..) => row.is_granted(holder),
+            _ => holder.kind().is_writer(),
+        };
+        self.rows_in(range).any(|row| row.holders.of(transaction).any(|it| matters(row, it)))
+            || self.gaps_in(range).any(|holder| holder.transaction == transaction)
     }
 
     fn gap_at(&self, key: &[u8]) -> Option<&Holder> {
@@ -111,7 +107,7 @@ impl LockTable {
         let is_shared = |row: &RowLocks| {
             row.waiters.is_empty()
                 && row.bookings.is_empty()
-                && row.holders.iter().all(|it| !it.mode.writes())
+                && !row.holders.any(|it| it.mode.writes())
         };
         self.readers.is_empty()
             && self.overtakers.is_empty()
@@ -132,9 +128,14 @@ impl LockTable {
     /// The step after [`Self::prefetch`].
     pub fn prefetch_holders(&self, key: &[u8]) {
         if let Some(row) = self.locks.rows.get(key) {
-            row.holders.first().into_iter().for_each(tidepool_base::prefetch);
+            row.holders.front().into_iter().for_each(tidepool_base::prefetch);
             row.chain.prefetch();
         }
+    }
+
+    /// In order.
+    pub fn locked_keys(&self) -> impl Iterator<Item = &Key> {
+        self.locks.rows.iter().map(|(key, _)| key)
     }
 
     pub fn has_had_taker(&self) -> bool {
@@ -151,12 +152,13 @@ impl LockTable {
         if self.locks.gap_at(key).is_some() {
             return false;
         }
-        let (transaction, mut holder) = (holder.transaction, Some(holder));
-        let held =
-            || RowLocks { holders: holder.take().into_iter().collect(), ..RowLocks::default() };
-        self.locks.rows.get_or_insert_with(key, held);
-        self.hoards.note_request(transaction, key);
-        holder.is_none()
+        self.hoards.note_request(holder.transaction, key);
+        let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
+        let is_free = row.is_empty();
+        if is_free {
+            row.holders.push(holder);
+        }
+        is_free
     }
 
     pub fn has_writer(&self, key: &[u8]) -> bool {
@@ -165,7 +167,7 @@ impl LockTable {
     }
 
     pub fn keeps_a_reader_waiting(&self, writer: TransactionId) -> bool {
-        self.readers.iter().any(|reader| reader.writers.binary_search(&writer).is_ok())
+        self.readers.wait_for(writer)
     }
 
     pub fn has_several_writers(&self, key: &[u8]) -> bool {
@@ -176,7 +178,9 @@ impl LockTable {
     /// newest row is then one that no snapshot sees.
     pub fn is_in_flux(&self, key: &[u8]) -> bool {
         let row = self.locks.rows.get(key);
-        row.is_some_and(|row| row.writers().any(|it| it.is_shared || it.state > State::Open))
+        row.is_some_and(|row| {
+            row.holders.any(|it| it.is_writer() && (it.is_shared || it.state > State::Open))
+        })
     }
 
     pub fn has_writers(&self) -> bool {
@@ -283,7 +287,7 @@ impl LockTable {
             || is_upgrade()
             || want.overlaps_with_sharers() && row.has_only_passable_waiters();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
-            true => row.waiters.iter().filter(|waiter| waiter.want().lacks_snapshot()).count(),
+            true => row.waiters.count(|it| it.lacks_snapshot),
             false => 0,
         };
         let has_turn = has_turn && absentees == 0;
@@ -302,22 +306,8 @@ impl LockTable {
         let Some(outcome) = outcome.or_else(|| (!waits).then(busy)) else {
             let key = key.clone();
             let is_upgrade = row.is_upgrade(transaction, want);
-            let upgrades = row.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
-            let place = match is_upgrade {
-                true => row
-                    .waiters
-                    .range(..upgrades)
-                    .position(|it| want.is_booked_before(it.want()))
-                    .unwrap_or(upgrades),
-                false => row.place_in_queue(transaction, want),
-            };
-            if let (Premise::Fetch, Some(deleter)) = (&want.premise, row.waiters.front_mut()) {
-                deleter.absentees = deleter.absentees.saturating_sub(1);
-            }
-            let place = if absentees > 0 { 0 } else { place };
             let operation = Operation { has_queued: true, ..operation };
-            row.waiters.insert(place, Waiter { operation, is_upgrade, age: 0, absentees });
-            row.has_had_queue = true;
+            row.enqueue(Waiter { operation, is_upgrade, age: 0, absentees });
             if row.has_had_deleter {
                 row.turn_away_behind_deleter(transaction, leaf.newest(&key).1, outbox);
             }
@@ -354,8 +344,7 @@ impl LockTable {
             return outbox.answer(self.held_back.remove(place).caller(), Outcome::Cancelled);
         }
         let Some(row) = self.locks.rows.get_mut(key) else { return };
-        let place = row.waiters.iter().position(|waiter| is_meant(&waiter.operation));
-        let waiter = place.and_then(|place| row.waiters.remove(place));
+        let waiter = row.rank_of_waiter((transaction, ticket)).map(|rank| row.waiters.remove(rank));
         if let Some(waiter) = waiter.or_else(|| row.cancel_nominee((transaction, ticket))) {
             outbox.answer(waiter.operation.caller(), Outcome::Cancelled);
             self.settle(key, leaf, outbox);
@@ -410,7 +399,7 @@ impl LockTable {
             row.chain.join(OfferId { version: Ticket::NONE, ..offer }, None);
         }
         if row.chain.has(offer.transaction) {
-            row.holders.iter_mut().filter(|it| is_own(it)).for_each(|it| it.is_chained = true);
+            row.holders.change_own(offer.transaction, is_own, |it| it.is_chained = true);
             let dropped = row.chain.offer(offer, draft, outbox);
             row.drop_followers(dropped);
             row.wake(key, leaf, outbox);
@@ -461,25 +450,26 @@ impl LockTable {
         if !planted!(sql_taker_passes_freed_row) {
             self.reopen(&key, || gap.is_some() || leaf.newest(&key).0.is_some());
         }
-        let has_readers = self.readers.iter().any(|reader| reader.range.contains(&key));
 
         if let Some(row) = self.locks.rows.get_mut(&key) {
-            if row.holders.iter().any(|holder| holder.is_chained && is_released(holder)) {
+            if row.holders.of(transaction).any(|holder| holder.is_chained && is_released(holder)) {
                 let dropped = row.chain.leave(transaction, outbox);
                 row.drop_followers(dropped);
                 // Any weaker lock that it keeps is an ordinary one again.
-                let own = row.holders.iter_mut().filter(|holder| holder.transaction == transaction);
-                own.for_each(|holder| holder.is_chained = false);
+                row.holders.change_own(transaction, |it| it.is_chained, |it| it.is_chained = false);
             }
             match released {
                 Locks::Above(kept) => row.grant_beneath(transaction, kept),
                 Locks::TakersPrivilege => {
-                    let own = row.holders.iter_mut().filter(|it| it.transaction == transaction);
-                    own.for_each(|holder| holder.only_takes = false);
+                    row.holders.change_own(
+                        transaction,
+                        |it| it.only_takes,
+                        |it| it.only_takes = false,
+                    );
                 }
                 Locks::All | Locks::One(_) | Locks::Unheard => {}
             }
-            row.remove_holders(is_released);
+            row.holders.remove_own(transaction, is_released);
             row.bookings.release(transaction, released);
             row.wake(&key, leaf, outbox);
             if row.is_empty() {
@@ -488,13 +478,16 @@ impl LockTable {
             }
         }
 
-        if !has_readers && gap.is_none() {
+        if self.readers.is_empty() && gap.is_none() {
             return Vec::new();
         }
         let locks = &self.locks;
-        let mut unblocked = unblock(&mut self.readers, transaction, |reader| {
-            !locks.keeps_waiting(reader, transaction)
+        let due = self.readers.waiting_for(transaction, |watch| {
+            (gap.is_some() || watch.range.contains(&key))
+                && !locks.keeps_waiting(watch, transaction)
         });
+        let mut unblocked =
+            self.readers.strike(transaction, due, |key| locks.rows.get(key), outbox);
         if gap.is_some() {
             let is_lock = |it: &mut Operation| matches!(it.action, Action::Lock { .. });
             unblocked.extend(self.held_back.extract_if(.., is_lock));
@@ -506,8 +499,7 @@ impl LockTable {
     pub fn stand_in(&mut self, intent: &tidepool_btree::Pending, transaction: TransactionId) {
         let row = self.locks.rows.get_or_insert_with(&intent.key, RowLocks::default);
         let intent_of = Some(intent.writer);
-        if !row.holders.iter().any(|it| it.intent_of == intent_of && it.mode >= intent.mode) {
-            row.has_stand_ins = true;
+        if !row.stand_ins().any(|it| it.intent_of == intent_of && it.mode >= intent.mode) {
             row.has_had_deleter |= intent.mode == LockMode::Delete;
             row.holders.push(Holder {
                 intent_of,
@@ -518,10 +510,13 @@ impl LockTable {
     }
 
     pub fn rename_stand_ins(&mut self, writer: WriterId, transaction: TransactionId) {
-        let holders = self.locks.rows.values_mut().flat_map(|row| row.holders.iter_mut());
-        holders
-            .filter(|it| it.intent_of == Some(writer))
-            .for_each(|it| it.transaction = transaction);
+        let rename = |it: &mut Holder| {
+            if it.intent_of == Some(writer) {
+                it.transaction = transaction;
+            }
+        };
+        let rows = self.locks.rows.values_mut();
+        rows.for_each(|row| row.holders.change_alike(|it| it.is_stand_in, rename));
     }
 
     pub fn drop_idle_stand_ins(&mut self, key: &Key) {
@@ -534,16 +529,15 @@ impl LockTable {
 
     /// Those whose intents someone waits for. One may come more than once.
     pub fn awaited_writers(&self) -> Vec<WriterId> {
-        let rows = self.locks.rows.values().filter(|row| row.has_stand_ins);
-        rows.flat_map(|row| &row.holders).filter_map(|holder| holder.intent_of).collect()
+        let stand_ins = self.locks.rows.values().flat_map(RowLocks::stand_ins);
+        stand_ins.filter_map(|holder| holder.intent_of).collect()
     }
 
     /// For a writer that has ended.
     pub fn release_stand_ins(&mut self, writer: WriterId, leaf: &Leaf, outbox: &mut Outbox) {
         self.taken.iter_mut().for_each(|taken| taken.0.end = Some(taken.0.start.clone()));
         self.locks.rows.retain(|key, row| {
-            if row.has_stand_ins {
-                row.remove_holders(|holder| holder.intent_of == Some(writer));
+            if row.remove_stand_ins(|holder| holder.intent_of == Some(writer)) {
                 row.wake(key, leaf, outbox);
             }
             !row.is_empty()
@@ -560,7 +554,7 @@ impl LockTable {
     ) {
         self.reopen(key, || true);
         if let Some(row) = self.locks.rows.get_mut(key) {
-            row.remove_holders(|holder| holder.intent_of == Some(writer));
+            row.remove_stand_ins(|holder| holder.intent_of == Some(writer));
             self.settle(key, leaf, outbox);
         }
     }
@@ -601,7 +595,13 @@ impl LockTable {
 
     /// Who has the key in exactly this mode.
     pub fn holder_in(&self, key: &[u8], mode: LockMode) -> Option<TransactionId> {
-        self.locks.rows.get(key)?.holders.iter().find(|it| it.mode == mode).map(|it| it.transaction)
+        self.locks
+            .rows
+            .get(key)?
+            .holders
+            .alike(|it| it.mode == mode)
+            .next()
+            .map(|it| it.transaction)
     }
 
     fn settle(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
@@ -702,7 +702,7 @@ impl LockTable {
     ) -> impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)> + use<'a> {
         let is_free = move |row: &RowLocks| {
             row.waiters.is_empty()
-                && !row.holders.iter().any(|it| it.mode.conflicts_with(mode))
+                && !row.holders.any(|it| it.mode.conflicts_with(mode))
                 && (row.bookings.is_empty() || !mode.conflicts_with(LockMode::NoKeyUpdate))
         };
         let leaf = page.leaf().expect("rows are on leaves");
@@ -757,103 +757,107 @@ impl LockTable {
             own_locks += usize::from(it.transaction == reader);
             it.transaction != reader && matters(it)
         };
-        let writers = match self.hoards.keys_of_others(reader) {
-            _ if matches!(sight, Sight::EndedBefore(..)) => {
-                probe(self.locks.holders_in(&range).filter(matters), page, sight, outbox)
-            }
-            Some(keys) => {
-                let rows = keys.range(&range).filter_map(|(key, ())| self.locks.rows.get(key));
-                let writers = rows.flat_map(RowLocks::writers).chain(self.locks.gaps_in(&range));
-                probe(writers.filter(matters), page, sight, outbox)
-            }
-            None => probe(self.locks.writers_in(&range).filter(matters), page, sight, outbox),
+        let mut crowded = Vec::new();
+        let writers = if matches!(sight, Sight::EndedBefore(..)) {
+            probe(self.locks.holders_in(&range).filter(matters), page, sight, outbox)
+        } else {
+            let rows = match self.hoards.keys_of_others(reader) {
+                Some(keys) => Left(
+                    keys.range(&range)
+                        .filter_map(|(key, ())| Some((key, self.locks.rows.get(key)?))),
+                ),
+                None => Right(self.locks.rows.range(&range)),
+            };
+            let quiet = rows.filter(|&(key, row)| {
+                let is_crowded = takes_round(&operation, sight, row);
+                crowded.extend(is_crowded.then_some((key, row)));
+                !is_crowded
+            });
+            let writers =
+                quiet.flat_map(|(_, row)| row.writers()).chain(self.locks.gaps_in(&range));
+            probe(writers.filter(matters), page, sight, outbox)
+        };
+        let admitted = match writers.is_empty() && crowded.is_empty() {
+            true => Some(operation),
+            false => self.readers.add(operation, (range, sight), writers, &crowded, outbox),
         };
         self.hoards.note_walk(reader, own_locks, &self.locks.rows);
-        if writers.is_empty() {
-            return Some(operation);
-        }
-        self.readers.push(Reader { operation, range, sight, writers });
-        None
+        admitted
     }
 
     /// Notes that `transaction` won't commit within `sight`, and returns the reads that can
     /// now go ahead.
-    pub fn clear(&mut self, transaction: TransactionId, sight: Sight) -> Vec<Operation> {
-        unblock(&mut self.readers, transaction, |reader| sight.includes(reader.sight))
-    }
-
-    /// Before a split: the plain reads, which are to be given to [`Self::resume_read`] of their pieces.
-    pub fn take_reads(&mut self) -> Vec<Reader> {
-        self.readers.extract_if(.., |reader| reader.operation.action.only_reads()).collect()
+    pub fn clear(
+        &mut self,
+        transaction: TransactionId,
+        sight: Sight,
+        outbox: &mut Outbox,
+    ) -> Vec<Operation> {
+        let due = self.readers.cleared_by(transaction, sight);
+        self.readers.strike(transaction, due, |key| self.locks.rows.get(key), outbox)
     }
 
     /// Lets a read go on waiting for those of its writers that are on this piece. If it started
     /// again it would wait for later ones too, and at a tail that keeps splitting, for ever.
-    pub fn resume_read(&mut self, mut reader: Reader, site: &mut Site) {
-        let (page, sight) = (reader.operation.page, reader.sight);
-        let is_awaited =
-            |holder: &&Holder| reader.writers.binary_search(&holder.transaction).is_ok();
+    pub fn resume_read(&mut self, Reader { operation, writers }: Reader, site: &mut Site) {
+        let (page, (range, sight)) = (operation.page, operation.read_set());
+        let is_awaited = |holder: &&Holder| writers.binary_search(&holder.transaction).is_ok();
         // Their answers may be on the way to the old page, so they are asked again.
-        reader.writers = probe(
-            self.locks.writers_in(&reader.range).filter(is_awaited),
-            page,
-            sight,
-            &mut site.outbox,
-        );
-        if reader.writers.is_empty() {
+        let awaited = self.locks.writers_in(&range).filter(is_awaited);
+        let mut writers = probe(awaited, page, sight, &mut site.outbox);
+        if writers.is_empty() {
             // It takes an operation to wake a reader, so it waits for one that has no other effect.
             let wake = site.errand(page, Action::Clear { sight });
-            reader.writers.push(wake.transaction);
+            writers.push(wake.transaction);
             site.outbox.requeue(wake);
         }
-        self.readers.push(reader);
+        self.readers.add(operation, (range, sight), writers, &[], &mut site.outbox);
     }
 
-    /// Before a split: all else that is in no row's queue must start again, on whichever piece is its own.
-    pub fn take_unqueued(&mut self) -> Vec<Operation> {
-        self.readers
-            .drain(..)
-            .map(|reader| reader.operation)
-            .chain(self.held_back.drain(..))
-            .chain(self.overtakers.take_all())
-            .collect()
+    /// Before a split: the plain reads that are to be given to [`Self::resume_read`] of their pieces. All else that is
+    /// in no row's queue must start again, on whichever piece is its own.
+    pub fn take_unqueued(&mut self) -> (Vec<Reader>, Vec<Operation>) {
+        let (reads, mut again) = self.readers.take_all();
+        again.extend(self.held_back.drain(..).chain(self.overtakers.take_all()));
+        (reads, again)
     }
 
     /// All that waits here, for a lock or to read.
     pub fn into_waiting(mut self) -> impl Iterator<Item = Operation> {
-        let mut waiting = self.take_unqueued();
+        let (reads, mut waiting) = self.take_unqueued();
         let queued = self.locks.rows.values_mut().flat_map(|row| {
-            row.nominee.take().map(|it| it.waiter).into_iter().chain(row.waiters.drain(..))
+            row.nominee.take().map(|it| it.waiter).into_iter().chain(row.waiters.take_all())
         });
         waiting.extend(queued.map(|waiter| waiter.operation));
-        waiting.into_iter()
+        reads.into_iter().map(|read| read.operation).chain(waiting)
     }
 
     /// The locks from `start` on, for the new page `number`.
     pub fn split_off(&mut self, start: &Key, number: u64) -> LockTable {
         self.taken = None;
         let mut rows = self.locks.rows.split_off(start);
-        for RowLocks { waiters, nominee, .. } in rows.values_mut() {
-            let all = waiters.iter_mut().chain(nominee.as_mut().map(|it| &mut it.waiter));
-            all.for_each(|waiter| waiter.operation.page.number = number);
+        for row in rows.values_mut() {
+            row.for_each_waiter(|waiter| waiter.operation.page.number = number);
         }
         let gaps = self.locks.gaps.extract_if(.., |(gap, _)| gap.start >= *start).collect();
         LockTable { locks: Held { rows, gaps }, ..LockTable::default() }
     }
 
-    /// Lets the deleters go ahead that have waited long enough for their absentees, and the followers on rows that seem stuck.
+    /// Lets the deleters go ahead that have waited long enough for their absentees, the followers on rows that seem stuck, and all who have not been tried.
     pub fn wake_overdue(&mut self, leaf: &Leaf, outbox: &mut Outbox) {
         let is_overdue = |waiter: &Waiter| waiter.absentees > 0 && waiter.age >= DELETER_PATIENCE;
         let everything = KeyRange::default();
         let rows = self.locks.rows.range(&everything);
-        let overdue =
-            rows.filter(|(_, row)| row.waiters.iter().any(is_overdue) || row.seems_stuck());
+        let overdue = rows.filter(|(_, row)| {
+            row.has_untried_waiters || row.waiters.iter().any(is_overdue) || row.seems_stuck()
+        });
         for key in overdue.map(|(key, _)| Key::from(&key[..])).collect::<Vec<_>>() {
             let row = self.locks.rows.get_mut(&key).expect("it was just seen");
             row.is_stuck |= row.seems_stuck();
             if row.waiters.iter().any(is_overdue) {
-                row.waiters.iter_mut().for_each(|waiter| waiter.absentees = 0);
+                row.waiters.for_each_mut(|waiter| waiter.absentees = 0);
             }
+            row.wake_trying(usize::MAX, &key, leaf, outbox);
             self.settle(&key, leaf, outbox);
         }
     }
@@ -892,12 +896,15 @@ impl LockTable {
         }
         for row in self.locks.rows.values_mut().filter(|row| !row.waiters.is_empty()) {
             count += row.waiters.len();
-            row.waiters.iter_mut().for_each(|waiter| waiter.age += 1);
+            row.waiters.for_each_mut(|waiter| waiter.age += 1);
             // In a crowd, the first waiter names the holders, and later ones like it name that waiter.
             let is_crowd = row.waiters.len() * row.holders.len() > MAX_WAITS_OF_A_ROW;
             let (mut spokesmen, first_open) = (BTreeMap::new(), row.bookings.first_open());
-            for (place, waiter) in row.waiters.iter().enumerate().filter(|(_, it)| it.is_reported())
-            {
+            let front = row.waiters.entries().next();
+            let impassable =
+                row.waiters.entries().find(|(_, it)| !it.want().is_passable(first_open));
+            let mut doubter = None;
+            for (rank, waiter) in row.waiters.entries().filter(|(_, it)| it.is_reported()) {
                 let Operation { transaction, ticket, .. } = waiter.operation;
                 // The youngest wait of a cycle is its victim.
                 let is_ahead =
@@ -916,16 +923,15 @@ impl LockTable {
                 let earlier = waits.len();
                 let behind_booking = |blocker| Wait { is_for_booking: true, ..wait(blocker) };
                 waits.extend(row.bookings.blockers(waiter.want()).map(behind_booking));
-                let own = row.holders.iter().take_while(|_| is_crowd && waiter.is_upgrade);
-                let held = own.filter(|it| it.transaction == transaction).map(|it| it.mode).max();
+                let own = row.holders.of(transaction).take_while(|_| is_crowd && waiter.is_upgrade);
+                let held = own.map(|it| it.mode).max();
                 let modes = (held, waiter.want().mode);
                 if let Some(&spokesman) = spokesmen.get(&modes) {
                     waits.push(wait(spokesman));
                     continue;
                 }
                 let before = waits.len();
-                let blockers =
-                    row.holders.iter().filter(|it| it.blocks(transaction, waiter.want()));
+                let blockers = row.blockers(transaction, waiter.want());
                 waits.extend(blockers.map(|holder| wait(holder.transaction)));
                 if waits.len() > before {
                     spokesmen.extend(is_crowd.then_some((modes, transaction)));
@@ -934,19 +940,22 @@ impl LockTable {
                     continue;
                 }
                 // No lock is in its way. So it waits for its turn, or for reservations to end.
-                let may_pass = |it: &&Waiter| {
-                    waiter.want().overlaps_with_sharers() && it.want().is_passable(first_open)
-                };
-                let ahead = row.waiters.range(..place).find(|it| !may_pass(it));
-                if let Some(ahead) = ahead.filter(|_| !waiter.is_upgrade) {
+                let ahead = if waiter.want().overlaps_with_sharers() { impassable } else { front };
+                if let Some((_, ahead)) = ahead.filter(|&(it, _)| it < rank && !waiter.is_upgrade) {
                     waits.push(wait(ahead.operation.transaction));
                 } else {
                     let booked = row.bookings.rivals(transaction, waiter.want());
                     let minds_all =
                         matches!(waiter.want().turn, Turn::Lazy { .. } | Turn::Unbooked(_));
                     waits.extend(booked.filter(|_| minds_all).map(behind_booking));
+                    if let Some(doubter) = doubter {
+                        waits.push(wait(doubter));
+                        continue;
+                    }
                     let others = row.writers().filter(|holder| holder.transaction != transaction);
                     waits.extend(others.map(|holder| wait(holder.transaction)));
+                    let writes = row.holders.of(transaction).any(|it| it.kind().is_writer());
+                    doubter = (is_crowd && writes).then_some(transaction);
                 }
             }
         }
@@ -971,24 +980,6 @@ pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
     Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
 }
 
-/// Strikes `writer` off the lists of the readers that are `rid_of_it`, and takes out those readers
-/// whose lists become empty.
-fn unblock(
-    readers: &mut Vec<Reader>,
-    writer: TransactionId,
-    rid_of_it: impl Fn(&Reader) -> bool,
-) -> Vec<Operation> {
-    let is_free = |reader: &mut Reader| {
-        if let Ok(index) = reader.writers.binary_search(&writer)
-            && rid_of_it(reader)
-        {
-            reader.writers.remove(index);
-        }
-        reader.writers.is_empty()
-    };
-    readers.extract_if(.., is_free).map(|reader| reader.operation).collect()
-}
-
 /// A free row as its taker gets it, with the time of its last change, unless it is not for that taker.
 fn as_picked<'a>(
     (key, newest): (&'a [u8], Cow<'a, [u8]>),
@@ -1004,25 +995,4 @@ fn as_picked<'a>(
     // Its writer has had it locked since the snapshot, so it may be passed if its old version is gone.
     let seen = leaf.read(key, snapshot).ok()??;
     Some((key, if *pick == Pick::Look { seen } else { newest }, changed))
-}
-
-/// The writers that a read must wait for, in order. Those that may take long are asked.
-fn probe<'a>(
-    writers: impl Iterator<Item = &'a Holder>,
-    page: PageId,
-    sight: Sight,
-    outbox: &mut Outbox,
-) -> Vec<TransactionId> {
-    let writers = writers.filter(|it| !it.transaction.is_prepared());
-    let mut writers = Vec::from_iter(writers.map(|it| (it.transaction, it.is_brief)));
-    writers.sort_unstable();
-    writers.dedup_by_key(|&mut (transaction, _)| transaction);
-    // A lock may belong to a brief writer itself, and two of those must not wait for each
-    // other.
-    let asks_all = matches!(sight, Sight::KnownBefore(..) | Sight::EndedBefore(..));
-    for &(transaction, _) in writers.iter().filter(|(_, is_brief)| asks_all || !is_brief) {
-        outbox.send(transaction.node, Message::Probe(Probe { transaction, page, sight }));
-    }
-    writers.iter().for_each(|&(transaction, _)| outbox.hasten(transaction));
-    writers.into_iter().map(|(transaction, _)| transaction).collect()
 }

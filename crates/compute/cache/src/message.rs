@@ -517,7 +517,7 @@ pub struct Want {
 }
 
 /// Whether a waiter still wants the row once another has written it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Interest {
     Lasting,
     /// Not if that was after [`Want::incumbent_at`], which is its snapshot. It is refused.
@@ -547,6 +547,14 @@ impl Want {
             most_bytes: None,
             is_ahead: false,
         }
+    }
+
+    /// Those under which the transaction that wants this may have locks.
+    pub(crate) fn names(
+        &self,
+        transaction: TransactionId,
+    ) -> impl Iterator<Item = TransactionId> + use<> {
+        std::iter::once(transaction).chain(self.principal)
     }
 
     /// Whether it no longer wants a key that was written at this time.
@@ -684,8 +692,8 @@ pub struct Location {
     pub node: Incarnation,
 }
 
-/// The commits that a read must see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The commits that a read must see. `readers.rs` relies on `Through` sorting first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Sight {
     Through(Timestamp),
     /// Those that anyone could have heard of, or followed on a row, when this operation began.

@@ -19,7 +19,9 @@ use crate::line::{Awaits, State};
 use crate::message::{Message, Outcome, Ticket};
 use crate::outbox::Outbox;
 use crate::report::Wait;
-use crate::row_locks::{Holder, RowLocks, Waiter};
+use crate::roster::Member;
+use crate::row_locks::{Holder, RowLocks};
+use crate::waiters::Waiter;
 
 /// A transaction, and the ticket of its lock.
 pub type Grant = (TransactionId, Ticket);
@@ -60,7 +62,7 @@ impl Nominee {
 impl RowLocks {
     /// Nominates the first waiter, if nothing but one open transaction's reservations is in its way.
     pub fn nominate(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) -> Option<()> {
-        let first = self.waiters.front().filter(|it| {
+        let (rank, first) = self.waiters.entries().next().filter(|(_, it)| {
             self.nominee.is_none()
                 && !it.is_upgrade
                 && !it.want().is_lazy()
@@ -73,20 +75,19 @@ impl RowLocks {
         else {
             return None;
         };
-        let mut blockers = self.holders.iter().filter(|it| it.blocks(caller.transaction, want));
-        let patron = blockers.clone().map(|it| (it.transaction, it.grant)).max();
-        let patron = patron.filter(|(patron, _)| !patron.is_prepared())?;
+        let blockers = || self.blockers(caller.transaction, want);
+        let patron = blockers().next().map(|it| it.transaction).filter(|it| !it.is_prepared())?;
         let is_open_increment =
-            |it: &Holder| it.transaction == patron.0 && it.is_sole_increment(State::Open);
-        let row = leaf.newest(key).0.filter(|_| blockers.all(is_open_increment))?;
+            |it: &Holder| it.transaction == patron && it.kind().is_sole_increment(State::Open);
+        let row = leaf.newest(key).0.filter(|_| blockers().all(is_open_increment))?;
+        let patron = (patron, blockers().map(|it| it.grant).max()?);
         let holder = Holder { is_hastened: true, ..Holder::new(caller, want.mode) };
         let terms = Terms::of(increment, &row)?;
-        if !self.admits(&terms, &row) && !planted!(nominee_skips_escrow) {
+        if !self.reserved().admits(&terms, &row) && !planted!(nominee_skips_escrow) {
             return None;
         }
-        self.reserved.add(&terms);
         self.holders.push(Holder { reservation: Some(terms), ..holder });
-        let nominee = Nominee { waiter: self.waiters.pop_front()?, patron: patron.0 };
+        let nominee = Nominee { waiter: self.waiters.remove(rank), patron: patron.0 };
         let has_sharers = self.unstamped_before(caller.transaction, false).has_sharers;
         let (page, key) = (caller.page, key.clone());
         let nomination = Nomination { patron, nominee: nominee.grant(), page, key, has_sharers };
@@ -100,8 +101,8 @@ impl RowLocks {
         let Some(nominee) = &self.nominee else { return };
         let (caller, want) = (nominee.waiter.operation.caller(), nominee.waiter.want());
         // If it holds nothing, it has had the row already, and has let go.
-        if self.holders.iter().any(|it| (it.transaction, it.grant) == nominee.grant()) {
-            if self.holders.iter().any(|it| it.blocks(caller.transaction, want)) {
+        if self.holders.of(caller.transaction).any(|it| it.grant == caller.ticket) {
+            if self.blockers(caller.transaction, want).next().is_some() {
                 return;
             }
             outbox
@@ -119,8 +120,8 @@ impl RowLocks {
     pub fn catch_up_with(&mut self, transaction: TransactionId) {
         let Some(nominee) = self.nominee.take_if(|it| it.grant().0 == transaction) else { return };
         mark!(nominee_overtakes_patron);
-        let of_patron = self.holders.iter_mut().filter(|it| it.transaction == nominee.patron);
-        of_patron.filter(|it| it.reservation.is_some()).for_each(|it| it.state = State::Stamped);
+        let reserves = |it: &Holder| it.reservation.is_some();
+        self.holders.change_own(nominee.patron, reserves, |it| it.state = State::Stamped);
     }
 
     /// For a transaction that asks for a lock. A patron must not wait for its own nominee.
@@ -128,8 +129,7 @@ impl RowLocks {
     pub fn make_way_for(&mut self, transaction: TransactionId) {
         if let Some(waiter) = self.take_nominee_if(|nominee| nominee.patron == transaction) {
             mark!(patron_locks_again);
-            let upgrades = self.waiters.iter().take_while(|waiter| waiter.is_upgrade).count();
-            self.waiters.insert(upgrades, waiter);
+            self.enqueue_first(waiter);
         }
     }
 
@@ -139,7 +139,8 @@ impl RowLocks {
 
     fn take_nominee_if(&mut self, test: impl FnOnce(&Nominee) -> bool) -> Option<Waiter> {
         let nominee = self.nominee.take_if(|nominee| test(nominee))?;
-        self.remove_holders(|it| (it.transaction, it.grant) == nominee.grant());
+        let (transaction, grant) = nominee.grant();
+        self.holders.remove_own(transaction, |it| it.grant == grant);
         Some(nominee.waiter)
     }
 }

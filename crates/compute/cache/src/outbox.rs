@@ -19,6 +19,7 @@ pub enum Event {
 
 pub struct Outbox {
     me: Incarnation,
+    questions: u64,
     pub(crate) own: VecDeque<Message>,
     pub messages: Vec<(Incarnation, Message)>,
     pub storage: VecDeque<StorageCommand>,
@@ -56,6 +57,7 @@ impl Outbox {
     pub(crate) fn new(me: Incarnation) -> Outbox {
         Outbox {
             me,
+            questions: 0,
             own: VecDeque::new(),
             messages: Vec::new(),
             storage: VecDeque::new(),
@@ -70,6 +72,12 @@ impl Outbox {
         } else {
             self.messages.push((to, message));
         }
+    }
+
+    /// A name that no operation has, and no earlier question. The cache's errands count their tickets from the other end.
+    pub(crate) fn name_a_question(&mut self) -> (TransactionId, Ticket) {
+        self.questions += 1;
+        (TransactionId { node: self.me, number: 0 }, Ticket(u64::MAX - self.questions))
     }
 
     /// For the holder of a lock that someone has begun to wait for.

@@ -95,8 +95,7 @@ pub fn predecessors(operation: &Operation) -> &[TransactionId] {
 }
 
 fn lacks_predecessor(operation: &Operation, row: &RowLocks) -> bool {
-    let is_here = |&ahead: &TransactionId| {
-        row.chain.has(ahead) || row.waiters.iter().any(|it| it.operation.transaction == ahead)
-    };
+    let is_here =
+        |&ahead: &TransactionId| row.chain.has(ahead) || row.waiters.of(ahead).next().is_some();
     !predecessors(operation).iter().all(is_here)
 }

@@ -26,7 +26,7 @@ impl RowLocks {
     ) {
         mark!(pledge_meets_queue, !self.waiters.is_empty() || self.nominee.is_some());
         self.make_way_for(sender);
-        self.remove_holders(|holder| is_pledged_to(prepared, holder));
+        self.holders.remove_own(prepared, is_pledged);
         for hold in holds {
             let mut holder = Holder::of(prepared, Ticket::NONE, hold.mode());
             self.has_had_deleter |= holder.mode == LockMode::Delete;
@@ -37,7 +37,6 @@ impl RowLocks {
             {
                 let terms =
                     if planted!(pledge_reserves_nothing) { Terms::default() } else { terms };
-                self.reserved.add(&terms);
                 holder.reservation = Some(terms);
                 holder.is_shared = !is_exclusive;
             }
@@ -46,13 +45,13 @@ impl RowLocks {
     }
 
     pub fn redeem(&mut self, prepared: TransactionId, (redeemer, grant): (TransactionId, Ticket)) {
-        for holder in self.holders.iter_mut().filter(|holder| is_pledged_to(prepared, holder)) {
+        self.holders.change_own(prepared, is_pledged, |holder| {
             (holder.transaction, holder.grant, holder.is_hastened) = (redeemer, grant, false);
-        }
+        });
     }
 }
 
 /// The stand-ins for its intents have its name too, but they end when its outcome is learnt.
-fn is_pledged_to(prepared: TransactionId, holder: &Holder) -> bool {
-    holder.transaction == prepared && holder.intent_of.is_none()
+fn is_pledged(holder: &Holder) -> bool {
+    holder.intent_of.is_none()
 }

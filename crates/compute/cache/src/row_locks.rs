@@ -1,10 +1,7 @@
-//! One row's holders and waiters: who may have it now, and whose turn is next.
-
-use std::collections::VecDeque;
+//! One row's holders, and who may have it now.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tidepool_base::{Edit, Key, Row, Shortcut, Timestamp, TransactionId, planted};
+use tidepool_base::{Key, Row, Shortcut, Timestamp, TransactionId, planted};
 use tidepool_btree::Leaf;
 use tidepool_protocol::intent::WriterId;
 use tidepool_protocol::{LockMode, LockedRow, Premise};
@@ -14,15 +11,13 @@ use crate::chain::{Chain, Tail};
 use crate::escrow::Terms;
 use crate::followers::NeedForChain;
 use crate::line::State;
-use crate::message::{Action, Interest, OfferId, Operation, Outcome, Ticket, Want};
+use crate::message::{OfferId, Outcome, Ticket, Want};
 use crate::nomination::Nominee;
-use crate::outbox::{Caller, Outbox};
+use crate::outbox::Caller;
 use crate::report::Obstacle;
+use crate::roster::{Member, Roster, ranks_where};
+use crate::waiters::Waiter;
 
-/// A shorter queue keeps the order of arrival.
-const LEAST_WAITERS_FOR_COHORTS: usize = 12;
-/// With fewer, each has the row in turn, and keeps it though it no longer matches, as in PostgreSQL.
-const LEAST_WAITERS_TO_RECHECK: usize = 4;
 /// Each takes a round trip at least, and a holder that waits for no one begins its commit in two.
 const REPORTS_UNTIL_STUCK: u32 = 3;
 
@@ -79,51 +74,58 @@ impl Holder {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Waiter {
-    pub operation: Operation,
-    /// It holds the key already, so it goes before the queue, which may be waiting for it.
-    pub is_upgrade: bool,
-    /// How many reports have found it here.
-    pub age: u32,
-    /// For a holder that now deletes the row: how many waiters it has turned away that have yet to
-    /// come back. One whose snapshot is not older than its commit may fail with 40001.
-    pub absentees: usize,
+/// All that decides whom a [`Holder`] is in the way of, except for its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HolderKind {
+    pub mode: LockMode,
+    pub state: State,
+    pub is_ranked: bool,
+    pub is_chained: bool,
+    pub is_entry: bool,
+    pub is_stand_in: bool,
+    pub has_reservation: bool,
+    pub is_shared: bool,
+    pub is_hastened: bool,
 }
 
-impl Waiter {
-    pub fn want(&self) -> &Want {
-        let Action::Lock { want, .. } = &self.operation.action else { unreachable!() };
-        want
+impl HolderKind {
+    /// Whether its install will come.
+    pub fn is_writer(self) -> bool {
+        self.mode.writes() && !self.is_stand_in
+    }
+}
+
+impl Member for Holder {
+    type Kind = HolderKind;
+
+    #[inline]
+    fn kind(&self) -> HolderKind {
+        HolderKind {
+            mode: self.mode,
+            state: self.state,
+            is_ranked: self.is_ranked,
+            is_chained: self.is_chained,
+            is_entry: self.is_entry,
+            is_stand_in: self.intent_of.is_some(),
+            has_reservation: self.reservation.is_some(),
+            is_shared: self.is_shared,
+            is_hastened: self.is_hastened,
+        }
     }
 
-    pub fn want_mut(&mut self) -> &mut Want {
-        let Action::Lock { want, .. } = &mut self.operation.action else { unreachable!() };
-        want
+    fn transaction(&self) -> TransactionId {
+        self.transaction
     }
 
-    /// Whether the search for deadlocks and the views are to hear of it.
-    pub fn is_reported(&self) -> bool {
-        self.age > 1 && !self.want().is_ahead
-    }
-
-    fn sets_columns(&self) -> bool {
-        let Premise::Allows { increment, .. } = &self.want().premise else { return false };
-        increment.edits.iter().any(|edit| matches!(edit, Edit::Set { .. }))
-    }
-
-    pub fn reserves(&self, exclusively: bool) -> bool {
-        let Premise::Allows { is_exclusive, .. } = self.want().premise else { return false };
-        is_exclusive == exclusively && !self.is_upgrade
+    fn terms(&self) -> Option<&Terms> {
+        self.reservation.as_ref()
     }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RowLocks {
-    pub holders: SmallVec<[Holder; 1]>,
-    /// The sum of the holders' reservations.
-    pub reserved: Terms,
-    pub waiters: VecDeque<Waiter>,
+    pub holders: Roster<Holder, 1>,
+    pub waiters: Roster<Waiter, 0>,
     pub bookings: Bookings,
     pub nominee: Option<Box<Nominee>>,
     pub chain: Chain,
@@ -131,7 +133,8 @@ pub struct RowLocks {
     /// Whether anyone has waited for the row, or followed on it, since it was last free.
     pub has_had_queue: bool,
     pub has_had_deleter: bool,
-    pub has_stand_ins: bool,
+    /// Some that might go have been left for the next report (`waiters.rs`).
+    pub has_untried_waiters: bool,
     /// From when a follower has waited long, until no one waits: see [`Self::seems_stuck`].
     #[serde(skip)]
     pub is_stuck: bool,
@@ -149,8 +152,7 @@ impl RowLocks {
         leaf: &Leaf,
     ) -> Option<Outcome> {
         let transaction = caller.transaction;
-        let is_blocked = self.bookings.block(want)
-            || self.holders.iter().any(|holder| holder.blocks(transaction, want));
+        let is_blocked = self.blocks(transaction, want);
         match want.turn {
             Turn::Lazy { may_have_turn: true, .. } if !is_blocked && self.bookings.is_empty() => {}
             Turn::Lazy { .. } | Turn::Restore(_) => return self.book(caller, key, want, leaf),
@@ -178,8 +180,8 @@ impl RowLocks {
                 if matches!(want.premise, Premise::Peek) {
                     return Some(Outcome::Granted(Some(row)));
                 }
-                let has_taken = |it: &Holder| it.only_takes && it.transaction == transaction;
-                holder.only_takes = want.may_take_row() && self.holders.iter().any(has_taken);
+                holder.only_takes =
+                    want.may_take_row() && self.holders.of(transaction).any(|it| it.only_takes);
                 outcome = self.grant_with(row, want);
             }
             Premise::Successor { forecast, may_follow, .. } => {
@@ -224,10 +226,11 @@ impl RowLocks {
             Premise::Allows { increment, is_exclusive } => {
                 let Some(row) = leaf.newest(key).0 else { return Some(Outcome::Refused) };
                 let Some(terms) = Terms::of(increment, &row) else { return Some(Outcome::Refused) };
-                if !self.admits(&terms, &row) {
+                let reserved = self.reserved();
+                if !reserved.admits(&terms, &row) {
                     // A wait in vain would hold up all who come after it.
                     let depends = self.writers().any(|holder| holder.transaction != transaction)
-                        && !self.reserved.rule_out(&terms, &row);
+                        && !reserved.rule_out(&terms, &row);
                     return (!depends || planted!(refuse_without_waiting))
                         .then_some(Outcome::Refused);
                 }
@@ -237,7 +240,6 @@ impl RowLocks {
                     return None;
                 }
                 self.bookings.note_reserved(transaction);
-                self.reserved.add(&terms);
                 holder.reservation = Some(terms);
                 (holder.is_shared, holder.state) = (!is_exclusive, want.state);
                 let unstamped = self.unstamped_before(transaction, holder.is_shared);
@@ -252,6 +254,11 @@ impl RowLocks {
         holder.is_hastened = !want.is_claim && !matches!(outcome, Outcome::Granted(_));
         self.holders.push(holder);
         Some(outcome)
+    }
+
+    /// Whether a booking or a holder is in the way.
+    pub fn blocks(&self, transaction: TransactionId, want: &Want) -> bool {
+        self.bookings.block(want) || self.blockers(transaction, want).next().is_some()
     }
 
     /// A quiet row trusts no forecast, so a follower waits there until the holder commits. But by way of other rows the holder
@@ -284,24 +291,18 @@ impl RowLocks {
     /// Whether a transaction that asks for more goes before the queue, which may be waiting for it.
     /// A foreign key's check is in the way of few, and must not let a whole chain past the others.
     pub fn is_upgrade(&self, transaction: TransactionId, want: &Want) -> bool {
-        let is_own = |by| by == transaction || Some(by) == want.principal;
-        let mut held = self.holders.iter().filter(|holder| is_own(holder.transaction));
+        let mut held = want.names(transaction).flat_map(|name| self.holders.of(name));
         self.bookings.has(transaction)
             || held.any(|holder| {
                 holder.mode > LockMode::KeyShare
-                    || self
-                        .waiters
-                        .iter()
-                        .any(|waiter| waiter.want().mode.conflicts_with(holder.mode))
+                    || self.waiters.any(|it| it.mode.conflicts_with(holder.mode))
             })
     }
 
     pub fn drop_followers(&mut self, followers: Vec<TransactionId>) {
-        if !followers.is_empty() {
-            self.remove_holders(|holder| {
-                holder.is_chained && followers.contains(&holder.transaction)
-            });
-        }
+        followers
+            .into_iter()
+            .for_each(|it| self.holders.remove_own(it, |holder| holder.is_chained));
     }
 
     /// Whether this is an insert of a key whose row its holders have only locked.
@@ -309,219 +310,70 @@ impl RowLocks {
         matches!(
             want.premise,
             Premise::Absent | Premise::AbsentSince(_) | Premise::FetchUnlessTaken
-        ) && self.holders.iter().all(|holder| holder.mode.only_locks())
+        ) && !self.holders.any(|it| !it.mode.only_locks())
             && self.bookings.is_empty()
             && leaf.newest(key).0.is_some()
     }
 
-    pub fn admits(&mut self, terms: &Terms, row: &[u8]) -> bool {
-        self.reserved.admits(terms, row) || {
-            self.reserved = Terms::default();
-            for reservation in self.holders.iter().filter_map(|holder| holder.reservation.as_ref())
-            {
-                self.reserved.add(reservation);
-            }
-            self.reserved.admits(terms, row)
-        }
+    /// The sum of the holders' reservations.
+    pub fn reserved(&self) -> Terms {
+        self.holders.sum(|it| it.has_reservation)
     }
 
     /// Without stand-ins and the nominee, which may go with no release.
     pub fn granted(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|holder| self.is_granted(holder))
+    }
+
+    pub fn is_granted(&self, holder: &Holder) -> bool {
         let nominee = self.nominee.as_ref().map(|it| it.waiter.operation.transaction);
-        self.holders
-            .iter()
-            .filter(move |it| it.intent_of.is_none() && Some(it.transaction) != nominee)
+        holder.intent_of.is_none() && Some(holder.transaction) != nominee
     }
 
     /// Those whose installs will come.
     pub fn writers(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.iter().filter(|holder| holder.mode.writes() && holder.intent_of.is_none())
+        self.holders.alike(HolderKind::is_writer)
     }
 
     /// Gives a transaction that holds a stronger lock this one too, unless it has it.
     pub fn grant_beneath(&mut self, transaction: TransactionId, mode: LockMode) {
-        let own = || {
-            self.holders.iter().filter(|it| it.transaction == transaction && it.intent_of.is_none())
-        };
+        let own = || self.holders.of(transaction).filter(|it| it.intent_of.is_none());
+        let stronger = own().find(|it| it.mode > mode).map(|it| (it.grant, it.principal));
         if !own().any(|it| it.mode == mode && it.reservation.is_none())
-            && let Some(&Holder { grant, principal, .. }) = own().find(|it| it.mode > mode)
+            && let Some((grant, principal)) = stronger
         {
             self.holders.push(Holder { principal, ..Holder::of(transaction, grant, mode) });
         }
     }
 
-    pub fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
-        let mut index = 0;
-        while let Some(offset) = self.holders[index..].iter().position(&is_removed) {
-            index += offset;
-            if let Some(reservation) = self.holders.swap_remove(index).reservation {
-                self.reserved.subtract(&reservation);
-            }
-        }
+    pub fn stand_ins(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.alike(|it| it.is_stand_in)
     }
 
-    /// At the end, except that a reservation joins the last *run* of its own kind, past one of the
-    /// other kind: each change of kind costs the row some round trips. The first run takes no one
-    /// in, so all get their turn.
-    pub fn place_in_queue(&self, transaction: TransactionId, want: &Want) -> usize {
-        let end = self.waiters.len();
-        let Premise::Allows { is_exclusive: kind, .. } = want.premise else { return end };
-        if want.is_ranked
-            && let Some(place) = self.place_among_ranked()
-        {
-            return place;
-        } else if kind
-            && Shortcut::Cohorts.is_on()
-            && let Some(place) = self.place_in_cohort(transaction)
-        {
-            return place;
-        }
-        let place = end - self.waiters.iter().rev().take_while(|it| it.reserves(!kind)).count();
-        let mut before = self.waiters.range(..place).rev();
-        let joins = place < end
-            && before.next().is_some_and(|it| it.reserves(kind))
-            && before.any(|it| !it.reserves(kind));
-        if joins { place } else { end }
-    }
-
-    /// Ranked waiters are granted the row together, and so are those of a chain. If the two alternated, each would have it alone.
-    /// So they stand together, past a chain's, and in a long queue past anyone. Once they have the row, the next queue behind those.
-    fn place_among_ranked(&self) -> Option<usize> {
-        let place = 1 + self.waiters.iter().rposition(|it| it.want().is_ranked)?;
-        let follows = |it: &Waiter| matches!(it.want().premise, Premise::Successor { .. });
-        let is_long = self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS;
-        (is_long || self.waiters.range(place..).all(follows)).then_some(place)
-    }
-
-    /// In a long queue of open transactions' increments, those of one shard stand together, as in a cohort lock (Dice and
-    /// others, 2012): they hand the row on without a hop. The first cohort takes no one in, so all get their turn.
-    fn place_in_cohort(&self, transaction: TransactionId) -> Option<usize> {
-        let is_fellow = |it: &Waiter| it.operation.transaction.node == transaction.node;
-        let mut increments = self.waiters.iter().rev().take_while(|it| it.reserves(true));
-        let place = self.waiters.len() - increments.position(is_fellow)?;
-        (self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS && !increments.all(is_fellow))
-            .then_some(place)
-    }
-
-    fn keeps_waiting(&self, waiter: &Waiter) -> bool {
-        let Operation { transaction, action: Action::Lock { want, wait: true, .. }, .. } =
-            &waiter.operation
-        else {
-            return false;
-        };
-        self.bookings.block(want) || self.holders.iter().any(|it| it.blocks(*transaction, want))
-    }
-
-    /// Passes the lock straight to the waiters whose turn it is.
-    pub fn wake(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
-        self.answer_nominee(outbox);
-        let is_long = self.waiters.len() >= LEAST_WAITERS_FOR_COHORTS;
-        if is_long {
-            self.let_sharers_go_first();
-        }
-        // The first `passable` of those before `index` only wait for an open booking.
-        let (mut index, mut passable, first_open) = (0, 0, self.bookings.first_open());
-        while let Some(next) = self.waiters.get(index) {
-            let may_pass = index == passable && next.want().overlaps_with_sharers();
-            if !(index == 0 || next.is_upgrade || may_pass) {
-                break;
-            } else if next.want().is_passable(first_open) {
-                (passable, index) = (passable + usize::from(index == passable), index + 1);
-                continue;
-            } else if next.want().takes_turn() && self.keeps_waiting(next) {
-                // There may be thousands, and to take one out and put it back moves the others.
-                index += 1;
-                continue;
-            }
-            let mut waiter = self.waiters.remove(index).expect("it was just seen");
-            // Clients know that it came first, and could tell if a later one passed it.
-            if !is_long && waiter.is_reported() && waiter.sets_columns() {
-                waiter.want_mut().state = State::Open;
-            }
-            let caller = waiter.operation.caller();
-            let is_ready = waiter.absentees == 0;
-            match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
-                Some(outcome) => {
-                    self.still_reports = 0;
-                    outbox.answer(caller, outcome);
-                }
-                None if matches!(waiter.operation.action, Action::Lock { wait: false, .. }) => {
-                    outbox.answer(caller, Outcome::Busy)
-                }
-                None => {
-                    self.waiters.insert(index, waiter);
-                    index += 1;
-                }
-            }
-        }
-        self.drop_idle_stand_ins();
-        self.is_stuck &= !self.waiters.is_empty();
-        if !self.waiters.is_empty() {
-            for holder in self.holders.iter_mut().filter(|it| it.mode.writes() && !it.is_hastened) {
-                holder.is_hastened = true;
-                outbox.hasten(holder.transaction);
-            }
-            if !(is_long && self.early_waiters().any(|it| it.reserves(false))) {
-                self.nominate(key, leaf, outbox);
-            }
-        }
+    /// Says whether there were any.
+    pub fn remove_stand_ins(&mut self, test: impl Fn(&Holder) -> bool) -> bool {
+        let ranks = ranks_where(self.holders.entries_alike(0, |it| it.is_stand_in), test);
+        let has_any = !ranks.is_empty();
+        self.holders.remove_all(ranks);
+        has_any
     }
 
     #[inline]
     pub fn drop_idle_stand_ins(&mut self) {
-        if self.has_stand_ins && self.waiters.is_empty() {
-            self.has_stand_ins = false;
-            self.remove_holders(|holder| holder.intent_of.is_some());
+        if self.waiters.is_empty() && self.stand_ins().next().is_some() {
+            self.remove_stand_ins(|_| true);
         }
     }
 
     pub fn is_held_by_deleter(&self) -> bool {
-        self.holders.iter().any(|holder| holder.mode == LockMode::Delete)
-    }
-
-    /// For a request that has just been queued or granted. No one waits for a deleter, or behind one, without
-    /// a snapshot. Those that were here before it hear which version of the row they were waiting for.
-    pub fn turn_away_behind_deleter(
-        &mut self,
-        newcomer: TransactionId,
-        changed: Timestamp,
-        outbox: &mut Outbox,
-    ) {
-        let mut is_behind = self.is_held_by_deleter();
-        self.waiters.retain(|waiter| {
-            is_behind |= waiter.want().may_take_row();
-            let is_refused = is_behind && waiter.want().lacks_snapshot();
-            if is_refused {
-                let outcome = match waiter.operation.transaction == newcomer {
-                    true => refusal_of(waiter.want()),
-                    false => Outcome::TurnedAway(changed),
-                };
-                outbox.answer(waiter.operation.caller(), outcome);
-            }
-            !is_refused
-        });
-    }
-
-    /// For an install. Those who wanted the row as it was hear of it now, and not each in its turn.
-    pub fn turn_away_outdated(&mut self, written: Timestamp, outbox: &mut Outbox) {
-        let is_crowd = self.waiters.len() >= LEAST_WAITERS_TO_RECHECK;
-        self.waiters.retain(|waiter| {
-            let outcome = match waiter.want().interest {
-                _ if waiter.want().is_outdated_by(written) => Outcome::Refused,
-                Interest::Conditional if is_crowd => Outcome::TurnedAway(written),
-                _ => return true,
-            };
-            outbox.answer(waiter.operation.caller(), outcome);
-            false
-        });
+        self.holders.any(|it| it.mode == LockMode::Delete)
     }
 
     /// Why the first waiter can't overlap with the holders.
     pub fn obstacle(&self) -> Option<Obstacle> {
         let waiter = self.nominee.as_ref().map(|it| &it.waiter).or(self.waiters.front())?;
         let (transaction, want) = (waiter.operation.transaction, waiter.want());
-        let mut others = self.holders.iter().filter(|holder| holder.transaction != transaction);
-        let blocker = others.find(|holder| holder.blocks(transaction, want));
+        let blocker = self.blockers(transaction, want).next();
         Some(match (&want.premise, blocker) {
             _ if want.takes_turn() || self.bookings.block(want) => Obstacle::LazyTurn,
             (_, Some(holder)) if !holder.mode.writes() => Obstacle::SharedLock,

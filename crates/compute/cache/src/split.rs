@@ -230,14 +230,13 @@ impl Splits {
         let old = &mut owned.contents;
         assert_eq!(old.page.right, right, "page {id} has absorbed another while it split");
         let level = old.page.level();
-        let reads = old.locks.take_reads();
-        let mut again = old.locks.take_unqueued();
+        let (reads, mut again) = old.locks.take_unqueued();
         again.append(&mut owned.deferred);
         again.iter_mut().for_each(|operation| _ = readdress(operation, &pieces));
         let mut made: Vec<_> = cut(&old.page, &pieces)
             .map(|page| Contents {
                 unsaved: old.unsaved.filter(|_| page.leaf().is_none_or(|leaf| leaf.has_unsaved())),
-                usage: old.usage.inherited(site.now),
+                usage: old.usage.inherited(site.now, pieces.len()),
                 traces: if planted!(early_after_split) { Default::default() } else { old.traces },
                 is_made_in_bulk: pieces.len() >= BULK_PIECES,
                 ..Contents::new(page, Stored::after_image(version))
@@ -263,7 +262,7 @@ impl Splits {
                     .send(visitor, Message::Hint { tree: id.tree, level, link: link.clone() });
             }
         }
-        old.usage = old.usage.inherited(site.now);
+        old.usage = old.usage.inherited(site.now, pieces.len());
         let goes_home = match site.config.placement {
             Placement::Pages => false,
             Placement::Operations => true,

@@ -22,13 +22,12 @@ impl RowLocks {
     pub fn send_back_stalled(&mut self, patience: u32, outbox: &mut Outbox) {
         self.still_reports += 1;
         let (is_crowd, still_reports) = (self.waiters.len() >= LEAST_CROWD, self.still_reports);
-        let nominee = self.nominee.as_mut().map(|it| &mut it.waiter);
-        for waiter in nominee.into_iter().chain(&mut self.waiters) {
+        self.for_each_waiter(|waiter| {
             waiter.want_mut().is_ahead &= !is_crowd;
             if waiter.want().is_ahead && still_reports.min(waiter.age + 1) >= patience {
                 mark!(waiter_is_sent_back);
                 outbox.answer(waiter.operation.caller(), Outcome::Stalled);
             }
-        }
+        });
     }
 }

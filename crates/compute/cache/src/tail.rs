@@ -22,6 +22,7 @@ use tidepool_btree::{Link, Page, ROOT, Stride};
 
 use crate::ahead::LeavesAhead;
 use crate::config::Placement;
+use crate::contents::Contents;
 use crate::message::Message;
 use crate::pool::Pool;
 use crate::site::Site;
@@ -37,6 +38,9 @@ const MOST_STRETCH: f64 = 8.0;
 /// A batch starts this small, and at most doubles once it has been used. So a wrong guess wastes
 /// no more leaves than right ones have filled.
 const LEAST_LEAVES: usize = 4;
+/// But rows that have piled up at one leaf finish together, and their clients come back together. So a batch has room for
+/// this many such piles.
+const PILES_PER_BATCH: usize = 3;
 /// Those that are left over when the rush ends are retired, and then crossed one by one.
 const MOST_LEAVES: usize = 256;
 /// Only a batch that is known to have gone too quickly grows beyond that. It is enough for a million rows a second.
@@ -44,9 +48,10 @@ const MOST_LEAVES_IN_A_RUSH: usize = 2048;
 /// Whoever looks for the newest row passes all the empty leaves. More such scans than this, in the
 /// time of one batch, cost more than the batch saves.
 const MOST_SCANS: u16 = 64;
-/// How many ordinary splits go by before the next try, after that and after a wrong guess.
-const SPLITS_AFTER_SCANS: u16 = 4096;
-const SPLITS_AFTER_MISS: u16 = 64;
+/// How many leaves ordinary splits make before the next try, after that and after two wrong guesses in a row. One alone is no
+/// sign, since a sequence jumps at every epoch. To count splits would be wrong: a tail that falls behind makes fewer of them.
+const LEAVES_AFTER_SCANS: u16 = 4096;
+const LEAVES_AFTER_MISSES: u16 = 64;
 
 /// The batches that this node has made and still watches.
 #[derive(Default)]
@@ -71,6 +76,8 @@ pub struct Plan {
     gauge: Option<(PageId, Moment)>,
     /// How many times [`SPLIT_TIME`] the last splits took, and at least one.
     stretch: f64,
+    /// The keys have jumped over the batch before.
+    follows_miss: bool,
 }
 
 /// The part of a split that lies ahead of the rows.
@@ -106,43 +113,54 @@ impl Tails {
     fn plan_batch(&self, site: &Site, pool: &mut Pool, index: usize) -> Option<Ahead> {
         let id = pool.id(index);
         let batch = self.0.iter().find(|batch| batch.last == id);
-        let has_rows = |id| pool.owned.get(&id).is_some_and(|it| it.contents.page.has_keys());
-        let is_overtaken = has_rows(id);
-        let was_missed = is_overtaken && batch.is_some_and(|it| !has_rows(it.middle));
+        let is_overtaken = pool.owned[index].contents.page.has_keys();
+        let is_used = |it: &Contents| it.page.has_keys() || it.locks.has_writers();
+        let is_unused = |id| pool.owned.get(&id).is_none_or(|it| !is_used(&it.contents));
+        let was_missed = is_overtaken && batch.is_some_and(|it| is_unused(it.middle));
         let is_rush = batch.is_some_and(|it| site.now - it.made < it.next.stretched(BATCH_TIME));
         let most_leaves = if is_rush { MOST_LEAVES_IN_A_RUSH } else { MOST_LEAVES };
         let plan = batch.map(|batch| batch.next);
         let contents = &mut pool.owned[index].contents;
-        let (page, usage) = (&contents.page, &mut contents.usage);
+        let usage = &mut contents.usage;
         if usage.scans > MOST_SCANS && plan.is_some() {
-            usage.splits_to_skip = SPLITS_AFTER_SCANS;
-        } else if was_missed {
-            usage.splits_to_skip = SPLITS_AFTER_MISS;
+            usage.leaves_to_skip = LEAVES_AFTER_SCANS;
+        } else if was_missed && plan.is_some_and(|it| it.follows_miss) {
+            usage.leaves_to_skip = LEAVES_AFTER_MISSES;
         }
         // A bulk load claims gaps, which must not be cut.
         let has_gaps = contents.locks.gap_starts().next().is_some();
-        if usage.splits_to_skip > 0
+        if usage.leaves_to_skip > 0
             || has_gaps
             || id.number == ROOT
             || !Shortcut::SplitTails.is_on()
         {
             return None;
         }
+        let is_shared = usage.is_shared_now() && site.config.placement != Placement::Pages;
+        let is_busy = usage.writes_per_second(site.now) >= site.config.busy_tail_writes.into();
+        if plan.is_none() && !(is_shared && is_busy) {
+            return None;
+        }
+        let (page, pile) = (&contents.page, Pile::at(contents, site.config.page_bytes));
         let plan = match plan {
-            Some(plan) if is_overtaken => {
+            Some(plan) if is_overtaken && !was_missed => {
                 Plan { leaves: most_leaves.clamp(plan.leaves, 2 * plan.leaves), ..plan }
             }
             Some(plan) => plan,
             None => {
-                let rate = usage.writes_per_second(site.now);
-                let is_shared = usage.is_shared_now() && site.config.placement != Placement::Pages;
-                if !is_shared || rate < site.config.busy_tail_writes.into() {
-                    return None;
+                let stride =
+                    page.stride((site.config.page_bytes as f64 * pile.density) as usize)?;
+                Plan {
+                    stride,
+                    leaves: LEAST_LEAVES,
+                    gauge: None,
+                    stretch: 1.0,
+                    follows_miss: false,
                 }
-                let stride = page.stride(site.config.page_bytes)?;
-                Plan { stride, leaves: LEAST_LEAVES, gauge: None, stretch: 1.0 }
             }
         };
+        let leaves = plan.leaves.max(MOST_LEAVES_IN_A_RUSH.min(PILES_PER_BATCH * pile.leaves));
+        let plan = Plan { leaves, follows_miss: was_missed, ..plan };
         Some(Ahead { keys: page.keys_ahead(plan.stride, plan.leaves)?, plan, began: site.now })
     }
 
@@ -196,6 +214,29 @@ impl Tails {
             true
         });
         due.into_iter().for_each(|last| pool.want_split(last));
+    }
+}
+
+/// What has gathered at a leaf. Keys that are only claimed so far count like its rows.
+struct Pile {
+    /// How many more leaves than one it will fill.
+    leaves: usize,
+    /// The share of the keys up to its last row that have their rows.
+    density: f64,
+}
+
+impl Pile {
+    fn at(Contents { page, locks, .. }: &Contents, page_bytes: usize) -> Pile {
+        let (rows, last) = page.keys().fold((0, &[][..]), |(count, _), key| (count + 1, key));
+        let claims = || {
+            let is_new = |key: &&Key| page.leaf().is_some_and(|leaf| leaf.newest(key).0.is_none());
+            locks.locked_keys().filter(is_new)
+        };
+        let (all, among_rows) =
+            (claims().count(), claims().take_while(|key| ***key < *last).count());
+        let bytes = page.size_bytes() * (rows + all) / rows.max(1);
+        let density = rows as f64 / (rows + among_rows).max(1) as f64;
+        Pile { leaves: (bytes / page_bytes).saturating_sub(1), density }
     }
 }
 

@@ -59,8 +59,8 @@ pub struct Usage {
     pub scans: u16,
     /// It was split off ahead of its rows, and so is not to be retired until so many windows have ended.
     pub windows_to_await_rows: u8,
-    /// How many more splits must go by before it is split ahead again.
-    pub splits_to_skip: u16,
+    /// How many more leaves must be split off before it is split ahead again.
+    pub leaves_to_skip: u16,
     /// About how many leaves lie before it, as far as the splits since it was loaded tell (`runs.rs`).
     pub place: u32,
 }
@@ -93,15 +93,16 @@ impl Usage {
         self.windows_to_await_rows = self.windows_to_await_rows.max(1);
     }
 
-    /// The same habits, for a piece of a page that has split.
-    pub fn inherited(&self, now: Moment) -> Usage {
+    /// The same habits, for a piece of a page that has split off so many.
+    pub fn inherited(&self, now: Moment, pieces: usize) -> Usage {
+        let pieces = pieces.try_into().unwrap_or(u16::MAX);
         Usage {
             window_start: now,
             current: Counts::default(),
             previous: Counts::default(),
             scans: 0,
             visitors: 0,
-            splits_to_skip: self.splits_to_skip.saturating_sub(1),
+            leaves_to_skip: self.leaves_to_skip.saturating_sub(pieces),
             ..self.clone()
         }
     }

@@ -66,8 +66,13 @@ pub fn extend_to_companions(waits: &mut Vec<Wait>, pairs: &[(TransactionId, Tran
     }
 }
 
-/// If someone must fail it is the youngest wait, which is the one that closed the cycle.
-fn remedy(cycle: &[Wait], intentions: &BTreeMap<TransactionId, Intention>) -> (usize, Remedy) {
+/// If someone must fail it is the youngest wait, which is the one that closed the cycle. Among those of one age it is the one with
+/// the fewest `other_waits`: a crowd's cycles all pass through its first waiter, and without that one no more are found in this round.
+fn remedy(
+    cycle: &[Wait],
+    intentions: &BTreeMap<TransactionId, Intention>,
+    other_waits: impl Fn(TransactionId) -> usize,
+) -> (usize, Remedy) {
     let (places, next) = (|| 0..cycle.len(), |place: usize| (place + 1) % cycle.len());
     let may_pass = |&place: &usize| {
         let pair = intentions.get(&cycle[place].blocker).zip(intentions.get(&cycle[place].waiter));
@@ -82,7 +87,8 @@ fn remedy(cycle: &[Wait], intentions: &BTreeMap<TransactionId, Intention>) -> (u
     } else if let Some(place) = places().find(may_pass) {
         (next(place), Remedy::GiveWay)
     } else {
-        (places().min_by_key(|&it| cycle[it].age).expect("a cycle has a wait"), Remedy::Fail)
+        let cost = |&place: &usize| (cycle[place].age, other_waits(cycle[place].waiter));
+        (places().min_by_key(cost).expect("a cycle has a wait"), Remedy::Fail)
     }
 }
 
@@ -121,7 +127,8 @@ pub fn victims(
             path.push(wait);
             let is_on_path = |&it: &usize| path.get(it).is_some_and(|it| it.waiter == wait.blocker);
             if let Some(first) = places.get(&wait.blocker).copied().filter(is_on_path) {
-                let (place, remedy) = remedy(&path[first..], intentions);
+                let other_waits = |waiter| unexplored.get(&waiter).map_or(0, SmallVec::len);
+                let (place, remedy) = remedy(&path[first..], intentions, other_waits);
                 victims.push((path[first + place], remedy));
                 unexplored.remove(&path[first + place].waiter);
                 path.truncate(first + place);
@@ -200,6 +207,12 @@ mod tests {
             extend_to_companions(&mut cycle, pairs);
             assert_eq!(victim_numbers(&cycle, &cycle), [3]);
         }
+    }
+
+    #[test]
+    fn a_crowd_of_one_age_loses_all_but_one_in_one_round() {
+        let crowd = waits(&Vec::from_iter((2..=100).flat_map(|it| [(1, it, 0), (it, 1, 0)])));
+        assert_eq!(victim_numbers(&crowd, &crowd).len(), 99);
     }
 
     #[test]

@@ -143,3 +143,51 @@ fn batches_stay_ahead_of_rows_that_come_slowly_or_out_of_order() {
         assert!(splits < 60 && hops < 3.5, "{splits} splits, and {hops} hops of {hop_millis} ms");
     }
 }
+
+/// 1,000 clients insert as fast as they are answered, at 10 ms a hop. Returns the commits in each second,
+/// before each of which the ids jump by so much.
+fn commits_after_jumps(jumps: &[u32]) -> Vec<usize> {
+    let mut cluster = Cluster::start(1, |config| {
+        (config.cache.page_bytes, config.cache.busy_tail_writes) = (512, 1000);
+        config.cache.checkpoint_lag = Duration::from_secs(4);
+    });
+    cluster.spreads_homes = true;
+    cluster.replace(&[], 2..=2 * NODES);
+    let (mut number, mut running) = (500, Vec::new());
+    cluster.commit(1, (0..number).map(|number| put(number, 0)));
+    cluster.rest();
+    cluster.step_time = Duration::from_millis(10);
+    let second = |jump: &u32| {
+        let mut commits = 0;
+        number += jump;
+        for _ in 0..100 {
+            while running.len() < 1000 {
+                let transaction = cluster.begin(1 + number % (2 * NODES));
+                cluster.submit(transaction, commit([put(number, number.into())]));
+                running.push(transaction);
+                number += 1;
+            }
+            cluster.step();
+            running.retain(|&transaction| {
+                let now = cluster.now;
+                let Some(answer) = cluster.node(transaction.node.0).take_reply(now, transaction)
+                else {
+                    return true;
+                };
+                assert_eq!(answer, Ok(Reply::Committed));
+                cluster.end(transaction);
+                commits += 1;
+                false
+            });
+        }
+        commits
+    };
+    jumps.iter().map(second).collect()
+}
+
+#[test]
+fn jumps_of_the_ids_start_no_waves() {
+    // A commit takes three hops, which allows 33,000 a second.
+    let commits = commits_after_jumps(&[0, 0, 1_000_000, 0, 1_000_000, 0]);
+    assert!(commits.iter().all(|&count| count > 27_000), "{commits:?}");
+}
