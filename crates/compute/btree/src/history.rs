@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Edits, Row, Timestamp, planted};
+use tidepool_base::{Change, Edit, Edits, Timestamp, planted};
+
+use crate::sums::{Sums, count_work};
 
 /// Adding up this many increments at each read is cheaper than keeping their sum.
 const HOT_VERSIONS: usize = 4;
@@ -18,6 +20,10 @@ pub struct Version {
 }
 
 impl Version {
+    pub fn is_increment(&self) -> bool {
+        matches!(self.change, Change::Edit(_))
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of::<Version>()
             + match &self.change {
@@ -35,10 +41,8 @@ impl Version {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     versions: SmallVec<[Version; 1]>,
-    /// The newest row, if the last version is an increment. A hot row gets thousands a second,
-    /// out of order, and each must cost one addition and not a walk over the others.
     #[serde(skip)]
-    sum: Option<Row>,
+    sums: Sums,
 }
 
 impl History {
@@ -62,7 +66,7 @@ impl History {
     }
 
     /// Adds a version unless it is there already.
-    pub fn insert(&mut self, base: Option<&[u8]>, version: Version) -> bool {
+    pub fn insert(&mut self, version: Version) -> bool {
         let index = self.count_through(version.timestamp);
         if index > 0
             && self.versions[index - 1].timestamp == version.timestamp
@@ -70,22 +74,8 @@ impl History {
         {
             return false;
         }
-        let later = &self.versions[index..];
-        self.sum = match (&version.change, &self.sum) {
-            (Change::Edit(edits), Some(sum)) => {
-                lasting_edits(edits, later).and_then(|edits| Edit::apply_all(&edits, sum))
-            }
-            _ => None,
-        };
+        self.sums.add(&version, &self.versions[index..]);
         self.versions.insert(index, version);
-        let is_hot = self.versions.len() > HOT_VERSIONS;
-        if is_hot
-            && self.sum.is_none()
-            && self.versions.last().is_some_and(|last| is_increment(&last.change))
-        {
-            self.sum =
-                self.row_after(base, self.versions.len()).map(|row| Row::from(row.into_owned()));
-        }
         true
     }
 
@@ -94,27 +84,26 @@ impl History {
     /// In the middle of a replay an increment may be here before the insert that it follows. The
     /// row then comes out as `None`, which no one reads: the cluster opens after the replay.
     pub fn row_after<'a>(&'a self, base: Option<&'a [u8]>, count: usize) -> Option<Cow<'a, [u8]>> {
-        if let Some(sum) = self.sum.as_deref().filter(|_| count == self.versions.len()) {
-            return Some(Cow::Borrowed(sum));
+        let (all, wanted) = (&self.versions[..], &self.versions[..count]);
+        if count <= HOT_VERSIONS || !wanted[count - 1].is_increment() {
+            row_after(base, wanted)
+        } else if count == all.len() {
+            self.sums.newest(base, all).map(Cow::Borrowed)
+        } else {
+            self.sums.earlier(base, all, count).map(|row| Cow::Owned(row.into()))
         }
-        let versions = &self.versions[..count];
-        let whole = versions.iter().rposition(|version| !is_increment(&version.change));
-        let start = match whole.map(|index| &versions[index].change) {
-            Some(Change::Put(row)) => row,
-            Some(_) => return None,
-            None => base?,
-        };
-        add_up(start, &versions[whole.map_or(0, |index| index + 1)..])
     }
 
     pub fn remove(&mut self, timestamp: Timestamp) {
         self.versions.retain(|version| version.timestamp != timestamp);
-        self.sum = None;
+        self.sums = Sums::default();
     }
 
     /// Drops versions that are now part of the base.
     pub fn forget_first(&mut self, count: usize) {
-        self.versions.drain(..count);
+        if let Some(last) = self.versions.drain(..count).next_back() {
+            self.sums.forget_through(last.timestamp);
+        }
         if self.versions.capacity() > 4 * self.versions.len() {
             self.versions.shrink_to_fit();
         }
@@ -129,29 +118,17 @@ impl History {
     }
 }
 
-fn is_increment(change: &Change) -> bool {
-    matches!(change, Change::Edit(_))
-}
-
-/// Those of an increment's edits that still show after the `later` versions, if they can be made
-/// after those just as well.
-fn lasting_edits(edits: &Edits, later: &[Version]) -> Option<Edits> {
-    let mut lasting = edits.clone();
-    for version in later {
-        let Change::Edit(later) = &version.change else { return None };
-        for edit in later {
-            match edit {
-                Edit::Set { column, .. } => lasting.retain(|own| own.column() != *column),
-                Edit::Add { column, .. } => {
-                    let is_set = |own: &Edit| own.column() == *column && own.amount().is_none();
-                    if lasting.iter().any(is_set) {
-                        return None;
-                    }
-                }
-            }
-        }
-    }
-    Some(lasting)
+/// The row that these versions make of `base`.
+pub fn row_after<'a>(base: Option<&'a [u8]>, versions: &'a [Version]) -> Option<Cow<'a, [u8]>> {
+    let whole = versions.iter().rposition(|version| !version.is_increment());
+    let increments = &versions[whole.map_or(0, |index| index + 1)..];
+    count_work(increments.len());
+    let start = match whole.map(|index| &versions[index].change) {
+        Some(Change::Put(row)) => row,
+        Some(_) => return None,
+        None => base?,
+    };
+    add_up(start, increments)
 }
 
 /// Applies a run of increments, encoding the row once and not once for each.

@@ -18,6 +18,7 @@ mod page;
 mod retired;
 mod split;
 mod stride;
+mod sums;
 mod verify;
 
 pub use build::{Blueprint, Outline};

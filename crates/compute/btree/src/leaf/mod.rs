@@ -253,7 +253,7 @@ impl Leaf {
             let row = history.row_after(base, history.versions().len());
             Entry::size_of(key, &row.unwrap_or_default())
         });
-        let inserted = history.insert(base, version);
+        let inserted = history.insert(version);
         if let Some(deletion) = deletion.filter(|_| inserted) {
             self.deleted_bytes = self.deleted_bytes.saturating_add(deleted_bytes);
             self.last_deletion = self.last_deletion.max(deletion);
