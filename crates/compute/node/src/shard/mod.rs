@@ -238,9 +238,9 @@ impl Shard {
         if let Some(sounding) = &mut self.sounding {
             sounding.handle_tick(now);
         }
+        self.life.iter_mut().for_each(|life| life.storage.handle_tick(now));
         self.report_reach(now);
         if let Some(life) = &mut self.life {
-            life.storage.handle_tick(now);
             life.live.note_space(!life.storage.is_out_of_space());
             life.live.note_room(life.storage.room_in_log());
             life.live.note_lost_pages(life.storage.lost_pages());
@@ -367,8 +367,11 @@ impl Shard {
         if self.is_leaving {
             live.start_leaving(now);
         }
-        let storage =
+        let mut storage =
             QuorumClient::new(self.config.storage, live.incarnation(), self.heard.clone(), now);
+        if self.index == 0 {
+            storage.keep_lookout();
+        }
         self.sounding = None;
         self.life = Some(Life { member, began: now, live, storage, logs: None });
     }

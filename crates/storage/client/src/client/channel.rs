@@ -42,8 +42,8 @@ pub(super) struct Channel {
     last_call: Option<Moment>,
     /// Since when a reply has been due.
     waiting_since: Option<Moment>,
-    /// When its link was last seen to carry bulk, while a reply was late.
-    pub moved_bulk_at: Moment,
+    /// A late reply is missed only from here on: see [`Self::missed_for`].
+    pub excused_until: Moment,
     /// Why the store abstained, if that is what its last reply did.
     pub abstention: Option<String>,
     /// Whether the store's last reply said that it takes no more data.
@@ -229,12 +229,15 @@ impl Channel {
         is_well && self.flows.iter().any(|flow| flow.queued_bytes + flow.in_flight_bytes > 0)
     }
 
-    pub fn is_probe_due(&self, now: Moment, quietness: u32) -> bool {
+    pub fn is_probe_due(&self, now: Moment, quietness: u32, is_lookout: bool) -> bool {
         let is_well = self.is_calm() && !self.is_full && !self.has_idle_seats;
         // The intervals differ a little, so that the heartbeats to many stores don't all go at once.
         let drift =
             self.seats.first().map_or(0, |&(slice, seat)| (7 * slice + 5 * seat) as u32 % 64);
         let interval = match is_well {
+            true if is_lookout && quietness > 1 => {
+                HEARTBEAT_INTERVAL - Duration::from_millis(drift.into())
+            }
             true => {
                 HEARTBEAT_INTERVAL * quietness + Duration::from_millis(2) * drift * (quietness - 1)
             }
@@ -293,9 +296,16 @@ impl Channel {
         self.silent_after(Moment::ZERO, now)
     }
 
-    /// The same, without the time that a large call or reply has spent on its way.
+    /// The same, without the time that a large call or reply has spent on its way, or in which its node was held up.
     pub fn missed_for(&self, now: Moment) -> Duration {
-        self.silent_after(self.moved_bulk_at, now)
+        self.silent_after(self.excused_until, now)
+    }
+
+    /// For time in which its node has not looked for replies.
+    pub fn excuse(&mut self, now: Moment, deaf_for: Duration) {
+        if let Some(since) = self.waiting_since {
+            self.excused_until = now.min(self.excused_until.max(since) + deaf_for);
+        }
     }
 
     fn silent_after(&self, start: Moment, now: Moment) -> Duration {

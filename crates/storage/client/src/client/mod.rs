@@ -74,6 +74,9 @@ pub struct QuorumClient {
     waiting: Vec<StorageCommand>,
     waiting_deletions: RangeSet,
     is_fenced: bool,
+    /// See [`Self::keep_lookout`].
+    is_lookout: bool,
+    last_tick: Moment,
     /// By lane, then by store.
     channels: [Vec<Channel>; 2],
     /// The channels that may have requests to send.
@@ -112,6 +115,8 @@ impl QuorumClient {
             waiting: Vec::new(),
             waiting_deletions: RangeSet::default(),
             is_fenced: false,
+            is_lookout: false,
+            last_tick: now,
             channels: Lane::ALL.map(|_| (0..COPIES).map(|_| Channel::default()).collect()),
             due: Vec::new(),
             gathering_ends: now,
@@ -193,6 +198,7 @@ impl QuorumClient {
         if self.is_fenced {
             return;
         }
+        self.excuse_own_delay(now);
         // A burst, such as the reads of a recovery, must not leave every later tick a large table.
         if self.tasks.capacity() > 8 * self.tasks.len().max(KEPT_TASKS) {
             self.tasks.shrink_to(2 * self.tasks.len());
@@ -209,7 +215,7 @@ impl QuorumClient {
         let stores = self.heard.stores();
         let own_log = self.map().placements(Lane::Log).get(self.own_slice());
         let own_log = Vec::from_iter(own_log.into_iter().flat_map(|it| it.holders()));
-        let quietness = quietness(stores.len());
+        let (quietness, is_lookout) = (quietness(stores.len()), self.is_lookout);
         if now >= self.gathering_ends {
             self.gathering_ends = now + GATHERING_PER_GROUP * (stores.len() / COPIES) as u32;
             for &store in &stores {
@@ -222,10 +228,11 @@ impl QuorumClient {
             self.review_space(now, lane);
             for &store in &stores {
                 let has_own_log = lane == Lane::Log && own_log.contains(&store);
-                if self
-                    .channel(lane, store)
-                    .is_probe_due(now, if has_own_log { 1 } else { quietness })
-                {
+                if self.channel(lane, store).is_probe_due(
+                    now,
+                    if has_own_log { 1 } else { quietness },
+                    is_lookout,
+                ) {
                     // A store that has answered everything, but not as was hoped (it had a damaged
                     // entry, say), may do better by now.
                     if self.channel(lane, store).stop_gathering() {

@@ -62,13 +62,27 @@ impl QuorumClient {
         suspects.map(of_slice).max().unwrap_or(Reach::Prompt)
     }
 
+    /// A node that says it gets through is evidence against one that does not, so it must have tried lately. One shard of each node
+    /// does, with all stores, however many they are.
+    pub fn keep_lookout(&mut self) {
+        self.is_lookout = true;
+    }
+
+    /// For each tick. The replies to a thread that has been held up may be waiting for it.
+    pub(super) fn excuse_own_delay(&mut self, now: Moment) {
+        let deaf_for = (now - std::mem::replace(&mut self.last_tick, now)).saturating_sub(PROMPT);
+        if !deaf_for.is_zero() {
+            self.channels.iter_mut().flatten().for_each(|channel| channel.excuse(now, deaf_for));
+        }
+    }
+
     /// For each tick. A store whose reply is late is not missed while bulk `is_moving` on its link. The windows bound
     /// what a store can take without a reply, so one that hangs is soon missed all the same.
     pub fn excuse_busy_stores(&mut self, now: Moment, is_moving: impl Fn(StoreId, Lane) -> bool) {
         for lane in Lane::ALL {
             for (store, channel) in (0..).map(StoreId).zip(&mut self.channels[lane as usize]) {
                 if channel.silent_for(now) >= PROMPT && is_moving(store, lane) {
-                    channel.moved_bulk_at = now;
+                    channel.excused_until = now;
                 }
             }
         }

@@ -23,6 +23,7 @@ mod pages;
 mod processes;
 mod races;
 mod random;
+mod reach;
 mod restarts;
 mod returns;
 mod space;
