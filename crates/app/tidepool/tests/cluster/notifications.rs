@@ -115,3 +115,22 @@ fn listeners_on_different_nodes_hear_one_order() {
     assert_eq!([first.len(), second.len()], [usize::from(SENDERS) * EACH; 2]);
     assert_eq!(first.iter().zip(&second).find(|(first, second)| first != second), None);
 }
+
+/// Each unused channel is unlisted by a commit of its own, so the count of commits tells how far that has got.
+#[test]
+fn notifications_arrive_while_unused_channels_are_unlisted() {
+    const CHANNELS: u32 = 3000;
+    let cluster = start("--nodes 2 --threads 1");
+    let connect = || RawClient::log_in(cluster.port(0), "tidepool", PASSWORD).unwrap();
+    let (mut listener, mut gateway, mut sender) = (connect(), connect(), cluster.connect(1));
+    listener.query("LISTEN jobs").lines();
+    gateway.query(&String::from_iter((0..CHANNELS).map(|it| format!("LISTEN user_{it};")))).lines();
+    let before = cluster.metric("tidepool_commits_total");
+    let unlisted = || (cluster.metric("tidepool_commits_total") - before) / f64::from(CHANNELS);
+    drop(gateway);
+    eventually("the unlisting has begun", || unlisted() > 0.01);
+    sender.batch_execute("NOTIFY jobs").unwrap();
+    assert_eq!(listener.receive().map(|(kind, _)| kind), Some(b'A'));
+    assert!(unlisted() < 1.0, "it came only after the last channel");
+    eventually("all are unlisted", || unlisted() >= 1.0);
+}

@@ -24,6 +24,7 @@ use tidepool_catalog::{Errand, Turns};
 use tidepool_txn::{
     Engine, EngineError, Interrupt, LockMode, Premise, RowKey, Transaction, WaitPolicy, Write,
 };
+use tokio::task::JoinHandle;
 
 use super::listeners::{self, Channel};
 use crate::memory::Gauge;
@@ -137,6 +138,8 @@ pub(crate) struct Inbox {
     state: Mutex<State>,
     reads_begun: AtomicU64,
     reader: Turns<Reader>,
+    /// Held to pay a debt or to unlist a channel, or an entry could be added after its channel has been forgotten.
+    listing: Turns<()>,
 }
 
 #[derive(Default)]
@@ -285,6 +288,10 @@ impl Inbox {
             state.ok_or(EngineError::Recovery)
         };
         let entry = |channel: &Channel| (channel.clone(), address);
+        if debt.is_none() && own_state()?.owed.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.listing.lock().await;
         let owed = Vec::from_iter(own_state()?.owed.iter().take(WRITES_AT_ONCE).map(entry));
         if debt.is_none() && !owed.is_empty() {
             *debt = Some(listeners::declare_debt(engine).await?);
@@ -350,7 +357,7 @@ impl Inbox {
         let _sentry = Sentry::post(engine.clone(), None, PATIENCE, move || {
             inbox.state.lock().end_listeners()
         });
-        let mut debt = None;
+        let (mut debt, mut tidying) = (None, None::<JoinHandle<()>>);
         for round in 1_u64.. {
             tokio::time::sleep(READ_EVERY).await;
             _ = self.pay_debt(&mut debt, address, &engine).await;
@@ -359,9 +366,9 @@ impl Inbox {
             if was_unlisted || round % DELETE_EVERY == 0 {
                 is_emptied &= self.delete_delivered(&engine).await.is_ok();
             }
-            if round % TIDY_EVERY == 0 {
-                _ = self.unlist_unused(address, &engine).await;
-                _ = forget_departed(&engine).await;
+            if round % TIDY_EVERY == 0 && tidying.as_ref().is_none_or(JoinHandle::is_finished) {
+                tidying =
+                    Some(tokio::task::spawn_local(self.clone().tidy(address, engine.clone())));
             }
             let mut state = self.state.lock();
             if state.live_address(&engine) != Some(address) {
@@ -372,6 +379,12 @@ impl Inbox {
                 return;
             }
         }
+    }
+
+    /// It takes a commit for each channel, so it runs beside the reading.
+    async fn tidy(self: Arc<Self>, address: Address, engine: Rc<dyn Engine>) {
+        _ = self.unlist_unused(address, &engine).await;
+        _ = forget_departed(&engine).await;
     }
 
     async fn delete_delivered(&self, engine: &Rc<dyn Engine>) -> Result<()> {
@@ -393,7 +406,7 @@ impl Inbox {
                 state.address == Some(address)
                     && state.channels.get(&channel).is_some_and(|it| it.mailboxes.is_empty())
             };
-            let errand = Errand::begin(engine)?;
+            let (_turn, errand) = (self.listing.lock().await, Errand::begin(engine)?);
             if !is_unused(&self.state.lock()) || !errand.close(channel.table_lock(), false).await? {
                 continue;
             }
