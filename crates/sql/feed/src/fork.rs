@@ -2,8 +2,9 @@
 //!
 //! After `accept-loss` the stream may have gone back, and new commits then take positions that a consumer has passed.
 //! So where the stream ended is noted before it grows, for each slot, until that is next streamed from no later position.
+//! A consumer that names no position may or may not have passed that, and is told so once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,15 @@ pub(crate) struct Forks {
 }
 
 impl FeedRow for Forks {}
+
+/// The slots whose consumers, which named no position, have been told of the leap that was `noted` then.
+#[derive(Default, Serialize, Deserialize)]
+struct Told {
+    noted: Epoch,
+    slots: BTreeSet<u64>,
+}
+
+impl FeedRow for Told {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct End {
@@ -92,6 +102,9 @@ impl HeldSlot {
     /// Fails if the position from which a consumer wants to stream is of a part of the stream that was lost.
     pub async fn check_start(&self, start: Lsn) -> Result<()> {
         let (slot, name) = (self.read().await?, self.name());
+        if start == Lsn::default() {
+            return self.tell_of_loss(&slot).await;
+        }
         let check = |forks: &mut Forks| match forks.ends.remove(&slot.id) {
             Some(end) if end.binds(&slot) && end.position < start => Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -106,4 +119,37 @@ impl HeldSlot {
         };
         amend(&self.engine, check).await.map_err(of_bookkeeping)
     }
+
+    async fn tell_of_loss(&self, slot: &Slot) -> Result<()> {
+        let mut untold = None;
+        let look = |forks: &mut Forks| {
+            untold = forks.ends.get(&slot.id).filter(|end| end.binds(slot)).map(|_| forks.noted);
+            Ok(())
+        };
+        amend(&self.engine, look).await.map_err(of_bookkeeping)?;
+        let Some(noted) = untold else { return Ok(()) };
+        if !note_telling(&self.engine, slot, noted).await.map_err(of_bookkeeping)? {
+            return Ok(());
+        }
+        Err(sql_error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the consumer of replication slot \"{}\" may have changes that the cluster has lost",
+            self.name()
+        )
+        .with_detail("A loss was accepted, and the consumer does not say how far it had come.")
+        .with_hint("Drop the slot, and copy the tables again with a new one. To go on all the same, ask again."))
+    }
+}
+
+/// Says whether it is the first for that slot and leap.
+async fn note_telling(engine: &Rc<dyn Engine>, slot: &Slot, noted: Epoch) -> Result<bool> {
+    let (errand, key) = (Errand::begin(engine)?, FeedKey::Forks.of(b"told"));
+    let stored = errand.lock(key.clone()).await?.map(|row| Told::from_row(&row)).transpose()?;
+    let mut told =
+        stored.filter(|it| it.noted == noted).unwrap_or(Told { noted, ..Told::default() });
+    let is_first = told.slots.insert(slot.id);
+    if is_first {
+        errand.commit_history(vec![put(key, &told)]).await?;
+    }
+    Ok(is_first)
 }

@@ -215,6 +215,7 @@ impl Session {
                 most.as_int().ok().filter(|&most| most > 0).map(|most| most as u64);
         };
         let mut reader = self.open_reader(&slot, Lsn::default(), &options, limit).await?;
+        slot.check_start(Lsn::default()).await?;
 
         let of = record_type([
             ("lsn", Type::Lsn),

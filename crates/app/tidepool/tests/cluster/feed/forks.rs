@@ -1,6 +1,6 @@
 //! After `accept-loss`, new commits may take positions that a consumer has passed.
 
-use tidepool_testbed::{Client, eventually, rows, succeed};
+use tidepool_testbed::{Client, eventually, rows, sqlstate, succeed};
 
 use super::Consumer;
 use crate::start;
@@ -16,7 +16,7 @@ fn only_a_consumer_that_has_lost_commits_is_refused() {
     let cluster = start("--nodes 1 --threads 1");
     let teller = &mut cluster.connect(0);
     rows(teller, "CREATE TABLE payments (memo text)");
-    for slot in ["ahead", "level", "advanced_ahead", "advanced_level"] {
+    for slot in ["ahead", "level", "advanced_ahead", "advanced_level", "by_sql", "nowhere"] {
         rows(
             teller,
             &format!("SELECT pg_create_logical_replication_slot('{slot}', 'test_decoding')"),
@@ -48,6 +48,10 @@ fn only_a_consumer_that_has_lost_commits_is_refused() {
     for (slot, position) in [("advanced_ahead", &lost), ("advanced_level", &kept)] {
         rows(teller, &format!("SELECT pg_replication_slot_advance('{slot}', '{position}')"));
     }
+    let changes = "SELECT data FROM pg_logical_slot_get_changes('by_sql', NULL, NULL)";
+    assert_eq!(sqlstate(teller, changes), "55000");
+    assert!(rows(teller, changes).concat().contains("third"));
+    let nowhere = "0/0".to_owned();
     let first_change = |slot, position| {
         let mut consumer = Consumer::connect(&cluster, 0).start_at(slot, position)?;
         let mut texts = std::iter::repeat_with(|| consumer.next().unwrap().1);
@@ -62,6 +66,9 @@ fn only_a_consumer_that_has_lost_commits_is_refused() {
         ("advanced_ahead", &lost, "ERROR 55000"),
         ("advanced_level", &kept, "second"),
         ("advanced_level", &second, "third"),
+        ("nowhere", &nowhere, "ERROR 55000"),
+        ("nowhere", &lost, "ERROR 55000"),
+        ("nowhere", &nowhere, "kept"),
     ] {
         eventually("the last consumer has gone", || rows(teller, is_free) == ["f"]);
         let (Ok(answer) | Err(answer)) = first_change(slot, position);
