@@ -85,6 +85,7 @@ pub(crate) fn of_sighting(Sighting { asked, answered, snapshot }: Sighting) -> O
 }
 
 /// Two clocks never quite agree, so a node's moments must fit between the backup's `own`.
+/// One of those whose answer was held up stands for no time after it was asked for.
 pub(crate) fn keep_those_in_holes(nodes: &mut Vec<Moment>, mut own: Vec<Moment>) {
     own.sort_by_key(|it| (it.snapshot, it.asked));
     let now = jiff::Timestamp::now();
@@ -95,7 +96,7 @@ pub(crate) fn keep_those_in_holes(nodes: &mut Vec<Moment>, mut own: Vec<Moment>)
         moment.asked < end
             && before
                 .last()
-                .is_none_or(|it| it.answered < moment.asked && it.asked.duration_until(end) > HOLE)
+                .is_none_or(|it| it.asked < moment.asked && it.asked.duration_until(end) > HOLE)
     });
 }
 
@@ -261,6 +262,28 @@ impl Search {
             None => {
                 Ok(Err(self.before.iter().chain(&self.after).map(|it| it.to_string()).collect()))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_straddles_a_hole_does_not_fill_it() {
+        let moment = |asked, answered, snapshot| {
+            let [asked, answered] =
+                [asked, answered].map(|it| jiff::Timestamp::from_millisecond(it).unwrap());
+            Moment { asked, answered, snapshot: Timestamp(snapshot) }
+        };
+        for straddling_snapshot in [2, 6] {
+            let own = [(0, 1, 1), (20, 9000, straddling_snapshot), (9001, 9002, 7)];
+            let own = own.map(|(asked, answered, snapshot)| moment(asked, answered, snapshot));
+            let mut nodes =
+                vec![moment(3000, 3001, 3), moment(6000, 6001, 4), moment(9500, 9501, 5)];
+            keep_those_in_holes(&mut nodes, own.into());
+            assert_eq!(Vec::from_iter(nodes.iter().map(|it| it.snapshot.0)), [3, 4]);
         }
     }
 }
