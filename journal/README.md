@@ -248,6 +248,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Staying with one cluster](one-cluster.md)
 - [Taking a standby across a gap in the log](crossing-gaps.md)
 - [Keeping commits for a backup that is away](the-spool.md)
+- [Catching up from the spool](catching-up.md)
 - [Swapping two sites' roles](switchover.md)
 - [Closing a site that another has replaced](closing-a-replaced-site.md)
 - [Undoing one mistake](undoing-one-mistake.md)

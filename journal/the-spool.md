@@ -71,7 +71,6 @@ The spool then became the only way, and holds, witnesses, bookmarks and the back
 ## What is left
 
 - After a power cut under load, the last fifth of a second has no ticks, so a time during the outage is refused. The state is there, under the time of the restart.
-- A backup that is far behind merges on one thread, so it catches up no faster than it can follow.
 - **The switchover.** A step-down closes the epoch to writes, and waits for the cursor as a stopping node does. `Handover` and `Takeover` can be segments, since the next number admits one writer. The second site then
   needs a cursor of its own that names the first's last token, and the checks of a place must admit a paired cluster's id.
 - **The standby's lanes,** and slots that come along, are as they were.

@@ -20,6 +20,7 @@ use tidepool_txn::RowKey;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::{self, ForNode, ForStore, ask_nodes, ask_store};
+use crate::commits::FormerLogs;
 use crate::roster::Roster;
 use crate::task::{Basis, Mark, Order, Piece, Shipped, Task, Turn};
 use crate::{
@@ -43,6 +44,7 @@ pub struct Operator {
     options: ClusterOptions,
     secret: Secret,
     roster: Roster,
+    pub(crate) former_logs: FormerLogs,
 }
 
 impl Operator {
@@ -57,7 +59,7 @@ impl Operator {
     }
 
     pub(crate) fn with_secret(options: ClusterOptions, secret: Secret) -> Operator {
-        Operator { options, secret, roster: Roster::default() }
+        Operator { options, secret, roster: Roster::default(), former_logs: FormerLogs::default() }
     }
 
     pub fn options(&self) -> &ClusterOptions {
@@ -151,6 +153,12 @@ impl Operator {
     /// The newest that any store knows, [by shard](View::by_shard): each has a log, and takes tasks.
     pub async fn view(&self) -> Result<View, ServerError> {
         Ok(self.view_of_nodes().await?.by_shard())
+    }
+
+    /// The name of the last loss that was accepted, and an epoch that came after it.
+    pub async fn last_leap(&self) -> Result<(Option<u64>, Epoch), ServerError> {
+        let state = self.options.book().recent_state(&self.secret).await?;
+        Ok((Some(state.last_leap).filter(|&name| name != 0), state.view.epoch))
     }
 
     async fn view_of_nodes(&self) -> Result<View, ServerError> {

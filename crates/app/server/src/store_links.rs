@@ -11,6 +11,7 @@ use tidepool_base::storage::{
 use tidepool_base::{Epoch, Incarnation, PageId, StoreId};
 use tidepool_net::{Link, Sender, now};
 use tidepool_store_client::map::quietness;
+use tidepool_store_client::protocol::RUN_BYTES;
 use tidepool_store_client::{Config, Heard, Lane, QuorumClient, StoreMap};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -21,6 +22,8 @@ use crate::{Operator, ServerError};
 const TICK: Duration = Duration::from_millis(10);
 /// Enough for the pages of a file of rows, which are all written at once.
 const BACKLOG_BYTES: usize = 16 << 20;
+/// Of a log. More would hold up its store's appends.
+const RUNS_AT_ONCE: usize = 4;
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
 
 enum News {
@@ -38,6 +41,8 @@ pub struct StoreLinks {
     ticked: Instant,
     /// If it reads nothing else.
     only_log: Option<Incarnation>,
+    /// How many of its entries one reply is likely to hold.
+    entries_per_run: Option<u64>,
     called: BTreeSet<StoreId>,
     /// The stores whose links for pages have been made anew, since pages were last written.
     relinked: BTreeSet<StoreId>,
@@ -49,8 +54,12 @@ impl StoreLinks {
     pub const EPOCH: Epoch = Epoch(0);
 
     pub fn connect(operator: &Operator) -> StoreLinks {
+        StoreLinks::new(operator, Config::default(), None)
+    }
+
+    fn new(operator: &Operator, config: Config, only_log: Option<Incarnation>) -> StoreLinks {
         let (me, heard) = (Operator::visitor(), Heard::of(&operator.options().book().map()));
-        let config = Config { backlog_bytes: BACKLOG_BYTES, ..Config::default() };
+        let config = Config { backlog_bytes: BACKLOG_BYTES, ..config };
         let (client, (report, news)) =
             (QuorumClient::new(config, me, heard, now()), mpsc::channel(16));
         let (operator, (senders, called, links)) = (operator.colleague(), Default::default());
@@ -62,7 +71,8 @@ impl StoreLinks {
             news,
             senders,
             ticked: Instant::now(),
-            only_log: None,
+            only_log,
+            entries_per_run: None,
             called,
             relinked: BTreeSet::new(),
             links,
@@ -71,7 +81,8 @@ impl StoreLinks {
 
     /// For [`Self::read_log`] alone. It calls only that log's stores, since all logs may be read at once.
     pub(crate) fn to_log(operator: &Operator, log: Incarnation) -> StoreLinks {
-        StoreLinks { only_log: Some(log), ..StoreLinks::connect(operator) }
+        let config = Config { window_bytes: RUNS_AT_ONCE * RUN_BYTES, ..Config::default() };
+        StoreLinks::new(operator, config, Some(log))
     }
 
     fn call_new_stores(&mut self) {
@@ -111,13 +122,17 @@ impl StoreLinks {
         Err(ServerError::Refused(reason))
     }
 
-    /// The first few of some durable entries of a log that is still in use, and where to go on. Trimmed ones are left out.
-    pub async fn read_log(
+    pub(crate) fn sealed_end(&self, log: Incarnation) -> Option<LogIndex> {
+        self.client.sealed_end(log)
+    }
+
+    /// Takes the first few MiB off `unread`, which are durable entries in order. Returns their places, and in no order those that are not trimmed.
+    pub(crate) async fn read_log(
         &mut self,
         log: Incarnation,
-        entries: Range<LogIndex>,
+        unread: &mut Vec<Range<LogIndex>>,
         patience: Duration,
-    ) -> Result<(Vec<Bytes>, Option<LogIndex>), ServerError> {
+    ) -> Result<(Vec<Range<LogIndex>>, Vec<Bytes>), ServerError> {
         let deadline = Instant::now() + patience;
         while self.client.map().cluster.is_none() {
             if Instant::now() >= deadline {
@@ -125,11 +140,25 @@ impl StoreLinks {
             }
             self.exchange().await;
         }
-        self.client.read_log(now(), log, entries);
-        match self.next_event(patience).await? {
-            StorageEvent::LogRead { entries, next, .. } => Ok((entries, next)),
-            other => unreachable!("a reader of logs was told {other:?}"),
+        let (mut runs, mut all) = (take_runs(unread, self.entries_per_run), Vec::new());
+        runs.iter().for_each(|run| self.client.read_log(now(), log, run.clone()));
+        for _ in 0..runs.len() {
+            let (entries, next) = match self.next_event(patience).await? {
+                StorageEvent::LogRead { entries, next, .. } => (entries, next),
+                other => unreachable!("a reader of logs was told {other:?}"),
+            };
+            all.extend(entries);
+            if let Some(next) = next {
+                let run = runs.iter_mut().find(|it| it.contains(&next)).expect("it was asked for");
+                unread.push(next..std::mem::replace(&mut run.end, next));
+            }
         }
+        unread.sort_by_key(|it| it.start);
+        // A little fewer, so that most runs come whole.
+        let bytes = all.iter().map(|it| it.len() + 1).sum();
+        let fitting = (all.len() * (RUN_BYTES / 8 * 7)).checked_div(bytes);
+        self.entries_per_run = fitting.map(|it| it.max(1) as u64);
+        Ok((runs, all))
     }
 
     /// Writes pages of trees that no node uses yet, and returns once all are synced on a quorum. The third store
@@ -201,6 +230,19 @@ impl StoreLinks {
             None => {}
         }
     }
+}
+
+/// Without a `length`, only the first range, whose reply will show one.
+fn take_runs(unread: &mut Vec<Range<LogIndex>>, length: Option<u64>) -> Vec<Range<LogIndex>> {
+    let (most, mut runs) = (length.map_or(1, |_| RUNS_AT_ONCE), Vec::new());
+    for range in unread.iter_mut() {
+        while !range.is_empty() && runs.len() < most {
+            let end = length.map_or(range.end, |it| range.end.min(range.start + it));
+            runs.push(std::mem::replace(&mut range.start, end)..end);
+        }
+    }
+    unread.retain(|it| !it.is_empty());
+    runs
 }
 
 fn wanted_links(map: &StoreMap, only_log: Option<Incarnation>) -> (Vec<StoreId>, &'static [Lane]) {

@@ -45,4 +45,5 @@ pub use crate::transport::section::Kind;
 pub use crate::transport::switch::Switch;
 pub use crate::wal::{LoggedWrite, LoggedWrites};
 pub use wal::archive::LogExcerpt;
+pub use wal::records::Span;
 pub use wal::retention::{FeedInquiry, Pressure};

@@ -3,6 +3,7 @@
 use tidepool_base::{Incarnation, Timestamp, planted};
 use tidepool_cache::Wait;
 
+use crate::recovery::starts::ReplayStarts;
 use crate::services::Services;
 use crate::transactions::open::Transactions;
 use crate::transport::merge::Part;
@@ -37,6 +38,8 @@ impl Reporter {
         let saved_through = shard.progress.saved_through.max(round.marks.saved_through);
         shard.progress.watermark = shard.progress.watermark.max(round.watermark);
         shard.progress.saved_through = saved_through;
+        shard.progress.replay_starts.merge(&round.replay_starts);
+        shard.progress.replay_starts.keep_up(&shard.standing, saved_through, shard.now);
         let sizes = |shard: &Services| (shard.log.size_bytes(), shard.log.memory_bytes());
         let sizes_before = sizes(shard);
         let marks = TrimMarks { saved_through, ..round.marks };
@@ -66,7 +69,7 @@ impl Reporter {
         });
         self.pressure = Pressure::of(spooled_through, saved_through, round);
         let held_after = match self.pressure {
-            Pressure::None => spooled_through,
+            Pressure::None | Pressure::Rising => spooled_through,
             Pressure::Shelving | Pressure::Overflowing => Timestamp::MAX,
         };
         let stored_after = match planted!(spool_lets_shelved_entries_go) {
@@ -86,6 +89,7 @@ impl Reporter {
             installed_through,
             horizon,
             marks: TrimMarks { in_pages_through, saved_through, archived_through },
+            replay_starts: ReplayStarts::only(shard.me, shard.log.replay_start()),
             has_long_log: shard.log.size_bytes() > shard.config.max_log_bytes / 3,
             has_full_log: shard.log.ordinary_bytes() > shard.config.max_log_bytes / 8 * 7,
             has_full_shelf: shard.log.is_shelf_full(shard.config.max_log_bytes),

@@ -17,6 +17,7 @@ use crate::crowds::Crowds;
 use crate::fresh_rows::FreshRows;
 use crate::metrics::Metrics;
 use crate::patience::Patience;
+use crate::recovery::starts::ReplayStarts;
 use crate::stamps::{DrawingCredit, Stamps};
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
@@ -42,6 +43,7 @@ pub struct Progress {
     pub watermark: Timestamp,
     /// Every commit at or below this is in the stored pages.
     pub saved_through: Timestamp,
+    pub replay_starts: ReplayStarts,
 }
 
 /// Output that has yet to be collected.

@@ -28,7 +28,8 @@ pub struct State {
     tokens: BTreeMap<u64, Incarnation>,
     pub last_incarnation: Incarnation,
     last_departure: Epoch,
-    pub(crate) last_leap: u64,
+    /// The random name of the last loss that was accepted, or zero.
+    pub last_leap: u64,
     additions: Additions,
 }
 

@@ -69,7 +69,7 @@ pub(super) async fn perform(
         Task::Spool => reply(link, async { super::spool::read(tasks.begin()?).await }.await).await,
         Task::AmendSpool(amendment, changes) => {
             reply_in_time(link, async {
-                match super::spool::amend(tasks.begin()?, amendment, changes).await {
+                match super::spool::amend(tasks.begin()?, vec![amendment], changes).await {
                     Err(error) if matches!(error.downcast_ref(), Some(EngineError::DiskFull)) => {
                         Ok(None)
                     }

@@ -109,7 +109,7 @@ pub enum Amendment {
         tag: u32,
         why: String,
     },
-    /// Comes with rows of a batch that ends at `through`. The tree must be the last reel's, or new.
+    /// Comes with rows of a batch that ends at `through`. The tree must be the last reel's, or new. All its `bytes` come with its header.
     Fill {
         tree: TreeId,
         is_new: bool,

@@ -1,8 +1,9 @@
 //! `accept-loss` takes one step for a missing store, and another for bad disks.
 
-use tidepool_testbed::{eventually, rows, succeed};
+use tidepool_base::Epoch;
+use tidepool_testbed::{Cluster, eventually, rows, succeed};
 
-use crate::archives::{followed, stop};
+use crate::archives::{followed, operator_of, stop};
 use crate::backups::files;
 use crate::start;
 
@@ -50,4 +51,30 @@ fn a_series_ends_when_stores_that_do_not_vote_may_have_taken_commits_along() {
     cluster.up();
     stop(followed(&cluster, &archive));
     assert_eq!(files(&archive).len(), 2);
+}
+
+/// As thousands of restarts would.
+fn spend_epochs(cluster: &Cluster) {
+    let (operator, runtime) = (operator_of(cluster), tokio::runtime::Runtime::new().unwrap());
+    let spent = Epoch(runtime.block_on(operator.view()).unwrap().epoch.0 + 5000);
+    runtime.block_on(operator.skip_epochs(spent)).unwrap();
+    let snapshot = || runtime.block_on(operator.snapshot());
+    eventually("the nodes are there", || snapshot().is_ok_and(|it| it.epoch() > spent));
+}
+
+#[test]
+fn many_epochs_are_no_loss_before_one_or_after() {
+    let cluster = start("--stores 6 --nodes 1 --threads 1");
+    let archive = cluster.scratch().join("archive");
+    let series_after_many_epochs = || {
+        stop(followed(&cluster, &archive));
+        spend_epochs(&cluster);
+        stop(followed(&cluster, &archive));
+        files(&archive).len()
+    };
+    assert_eq!(series_after_many_epochs(), 1);
+    ["store4", "store5"].into_iter().for_each(|store| cluster.kill(store));
+    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "4,5"]));
+    cluster.up();
+    assert_eq!(series_after_many_epochs(), 2);
 }

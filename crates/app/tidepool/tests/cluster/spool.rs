@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use tidepool_server::{Amendment, Terms};
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
-use crate::archives::{clone_of, followed, now, stop};
+use crate::archives::{clone_of, followed, now, operator_of, stop};
 use crate::backups::{BOOKS, files, restore, wait_for_the_archive};
+use crate::copies::side_by_side;
 use crate::standby::{Bucket, eventually_has};
 use crate::takeovers::standing_by;
 use crate::{Load, TIDEPOOL, start, start_with_bank};
@@ -269,4 +271,70 @@ fn a_backup_that_is_away_does_not_make_another_seem_behind() {
         std::thread::sleep(Duration::from_millis(400));
         succeed(shop.tidepool(&["restore", "--dry-run", "--from"]).arg(&archive));
     }
+}
+
+/// Runs `work` while nothing is trimmed or spooled, as long as there is a cursor that has yet to start.
+fn with_logs_held(shop: &Cluster, work: impl FnOnce() + Send) {
+    let (operator, runtime) = (operator_of(shop), tokio::runtime::Runtime::new().unwrap());
+    let amend = |amendment: Amendment| {
+        let is_answered = || runtime.block_on(operator.amend_spool(amendment.clone())).is_ok();
+        eventually("it is answered", is_answered);
+    };
+    let mut tags = 0..0;
+    let mut begin = || {
+        let terms = Terms { place: 0, is_followed: false, budget_bytes: u64::MAX / 2 };
+        amend(Amendment::Begin {
+            tag: tags.end,
+            runner: 0,
+            terms,
+            known: vec![],
+            replaced: vec![],
+        });
+        tags.end += 1;
+    };
+    begin();
+    std::thread::scope(|scope| {
+        let work = scope.spawn(work);
+        while !work.is_finished() {
+            std::thread::sleep(Duration::from_secs(2));
+            begin();
+        }
+    });
+    tags.for_each(|tag| amend(Amendment::End { tag, beats: None }));
+}
+
+#[test]
+fn a_backlog_with_a_dead_nodes_log_is_spooled_once_and_shipped_in_parts() {
+    const SCAN_BYTES: usize = 30_000;
+    const SCANS: [usize; 2] = [2400, 1400];
+    let (shop, archive) = shop("--nodes 2 --threads 1");
+    rows(&mut shop.connect(0), "CREATE TABLE scans (scan bytea)");
+    stop(followed(&shop, &archive));
+    with_logs_held(&shop, || {
+        side_by_side([0, 1], |node| {
+            let (mut client, mut scan) = (shop.connect(node), vec![0u8; SCAN_BYTES]);
+            for _ in 0..SCANS[usize::from(node)] {
+                rand::fill(&mut scan[..]);
+                client.execute("INSERT INTO scans VALUES ($1)", &[&scan]).unwrap();
+            }
+        });
+        shop.kill("node1");
+    });
+    let written = (SCANS.iter().sum::<usize>() * SCAN_BYTES) as f64;
+    eventually("all is spooled", || {
+        shop.metric("tidepool_spool_bytes") > written
+            && shop.metric("tidepool_untrimmed_log_bytes") < 1e6
+    });
+    assert!(shop.metric("tidepool_spool_bytes") < 1.2 * written);
+
+    stop(followed(&shop, &archive));
+    assert_is_unbroken(&archive);
+    for segment in files(&files(&archive)[0].join("log")) {
+        assert!(segment.metadata().unwrap().len() < 50 << 20);
+    }
+    let digest = "SELECT count(*), sum(hashtext(md5(scan))) FROM scans";
+    assert_eq!(
+        rows(&mut restore(&archive, &[]).connect(0), digest),
+        rows(&mut shop.connect(0), digest)
+    );
 }

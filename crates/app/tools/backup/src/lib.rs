@@ -15,6 +15,7 @@ mod first_site;
 mod hazards;
 mod history;
 mod large;
+mod leaps;
 mod lost;
 mod moments;
 mod new_directory;

@@ -3,14 +3,17 @@
 //! The process keeps nothing that another could not find again. `server/src/spool/mod.rs` has the invariant.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Epoch, Timestamp, TreeId};
 use tidepool_catalog::RESTORE_STATE;
 use tidepool_server::{
-    Amendment, Cursor, Fingerprint, Logs, Mark, Operator, Spool, Terms, take_sightings,
+    Amendment, Cursor, Fingerprint, Logs, Mark, Operator, Spool, Terms, side_by_side,
+    take_sightings,
 };
 use tidepool_txn::RowKey;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Segment, aside};
@@ -18,7 +21,7 @@ use crate::census::{Census, Pledge, SeriesTag};
 use crate::history::{self, Notes};
 use crate::patience::Patience;
 use crate::target::{Target, is_of_copying};
-use crate::{Error, moments};
+use crate::{Error, leaps, moments};
 
 pub(crate) const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const POLL: Duration = Duration::from_millis(200);
@@ -27,8 +30,8 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 const SILENCE_OF_THE_LIVING: Duration = Duration::from_secs(6);
 /// So is one that stores nothing, since another may have a better way to the place.
 const STANDSTILL: Duration = Duration::from_secs(120);
-/// Half of what `accept-loss` makes the epochs leap. The logs may then lack what the pages have.
-const LEAST_LEAP: u32 = 2048;
+/// A sign of life is a commit, which may take as long as so many looks at it.
+const ANSWERS_PER_BEAT: u32 = 4;
 
 /// A process's right to move a cursor.
 #[derive(Clone, Copy)]
@@ -92,11 +95,14 @@ pub(crate) async fn await_turn(
 ) -> Result<bool, Error> {
     let (mut last, mut is_spare) = (None::<(u64, Option<Timestamp>)>, false);
     let (mut beaten, mut moved) = (Instant::now(), Instant::now());
+    let mut quickest = Duration::MAX;
     loop {
         let began = Instant::now();
         let spool = source.patience.persist(async || Ok(source.operator.spool().await?)).await?;
         // While the cluster does not answer, no one can give a sign of life.
-        beaten += began.elapsed();
+        let took = began.elapsed();
+        quickest = quickest.min(took);
+        beaten += took - quickest;
         let tags = rivals_in(&spool).await?;
         let rivals = spool.unbroken().filter(|(tag, it)| it.runner.is_some() && tags.contains(tag));
         let rivals = Vec::from_iter(rivals.map(|it| it.1));
@@ -111,6 +117,7 @@ pub(crate) async fn await_turn(
             moved = if stored == now.1 { moved } else { beaten };
         }
         let silence = if is_spare { SILENCE_OF_THE_LIVING } else { SILENCE };
+        let silence = silence + quickest * ANSWERS_PER_BEAT;
         if rivals.is_empty()
             || beaten.elapsed() > silence
             || moved.elapsed() > STANDSTILL
@@ -131,6 +138,7 @@ pub(crate) struct Predecessors {
 }
 
 pub(crate) struct Shipper<'a> {
+    source: &'a Target,
     pub seat: Seat<'a>,
     /// Of the last segment.
     token: Option<u64>,
@@ -142,6 +150,49 @@ pub(crate) struct Shipper<'a> {
     census: Option<(Instant, Census)>,
     /// Of the cluster's stores, as of some epoch.
     stores: (Epoch, Vec<Fingerprint>),
+    ahead: ReadAhead,
+}
+
+/// Merged commits.
+struct Stretch {
+    writes: Vec<(Timestamp, RowKey, Change)>,
+    through: Timestamp,
+    log_bytes: usize,
+}
+
+/// Reads the spool's next batches while a segment is pledged and stored. What the spool has published never changes.
+struct ReadAhead {
+    operator: Arc<Operator>,
+    /// Gives the stretch above that timestamp.
+    reading: Option<(Timestamp, JoinSet<Option<Stretch>>)>,
+}
+
+impl ReadAhead {
+    fn of(source: &Target) -> ReadAhead {
+        ReadAhead { operator: source.operator.clone(), reading: None }
+    }
+
+    fn start(&mut self, spool: Spool, after: Timestamp) {
+        let (operator, mut task) = (self.operator.clone(), JoinSet::new());
+        task.spawn(async move {
+            let (logs, through) = spool.read(&operator, after).await.ok()??;
+            Stretch::of(logs, through).await.ok()
+        });
+        self.reading = Some((after, task));
+    }
+
+    /// After a failure the caller reads for itself, and meets the cause.
+    async fn take(&mut self, after: Timestamp) -> Option<Stretch> {
+        let (_, mut task) = self.reading.take().filter(|it| it.0 == after)?;
+        task.join_next().await?.expect("it does not panic")
+    }
+}
+
+impl Stretch {
+    async fn of(logs: Vec<Logs>, through: Timestamp) -> Result<Stretch, Error> {
+        let log_bytes = logs.iter().map(Logs::size_bytes).sum();
+        Ok(Stretch { writes: merge(logs).await?, through, log_bytes })
+    }
 }
 
 impl<'a> Shipper<'a> {
@@ -167,6 +218,7 @@ impl<'a> Shipper<'a> {
         let spool = source.patience.persist(async || seat.advance(Timestamp::ZERO).await).await?;
         let archived = spool.cursors[&tag].stored;
         Ok(Shipper {
+            source,
             seat,
             token: None,
             epoch: None,
@@ -174,6 +226,7 @@ impl<'a> Shipper<'a> {
             time,
             census: None,
             stores: Default::default(),
+            ahead: ReadAhead::of(source),
         })
     }
 
@@ -189,6 +242,7 @@ impl<'a> Shipper<'a> {
         let take = Amendment::Take { tag, runner, terms, token, stored: end.through };
         let taking = async || Ok(operator.amend_spool(take.clone()).await?.0);
         Ok(source.patience.persist(taking).await?.then(|| Shipper {
+            source,
             seat: Seat { operator, tag, runner },
             token: Some(token),
             epoch: None,
@@ -196,6 +250,7 @@ impl<'a> Shipper<'a> {
             time: end.time,
             census: None,
             stores: (end.through.epoch(), end.fingerprints.clone()),
+            ahead: ReadAhead::of(source),
         }))
     }
 
@@ -219,8 +274,9 @@ impl<'a> Shipper<'a> {
     /// `None` if the logs went into the spool as they were read.
     async fn read_segment(&mut self, notes: &Notes<'_>) -> Result<Option<(Segment, usize)>, Error> {
         let (seat @ Seat { operator, tag, runner }, after) = (self.seat, self.archived);
-        let spool = seat.advance(after).await?;
-        let census = Census::refresh(&mut self.census, operator).await?;
+        let (spool, census) =
+            tokio::join!(seat.advance(after), Census::refresh(&mut self.census, operator));
+        let (spool, census) = (spool?, census?);
         let asked = jiff::Timestamp::now();
         let mark @ Mark { through: present, newest_incarnation, .. } = operator.mark().await?;
         let until = jiff::Timestamp::now();
@@ -229,21 +285,29 @@ impl<'a> Shipper<'a> {
         self.check_past(start, present.epoch()).await?;
 
         let is_spooled = start < spool.through;
-        let Some((logs, through)) = read_commits(operator, &spool, start, &mark).await? else {
-            // Its reels may have been dropped for another process, or at the budget.
-            seat.advance(after).await?;
-            return Err(seat.give_up("the spool is damaged").await);
-        };
         let pledge @ Pledge { token, .. } = Pledge::new(self.tag());
-        let log_bytes = logs.iter().map(Logs::size_bytes).sum();
-        let spool = seat
-            .amend(Amendment::Pledge { tag, runner, previous: self.token, token, through })
-            .await?;
+        let previous = self.token;
+        let pledging =
+            |through| seat.amend(Amendment::Pledge { tag, runner, previous, token, through });
+        let (spool, stretch) = match self.ahead.take(start).await {
+            Some(stretch) => (pledging(stretch.through).await?, stretch),
+            None => {
+                let Some((logs, through)) = read_commits(operator, &spool, start, &mark).await?
+                else {
+                    // Its reels may have been dropped for another process, or at the budget.
+                    seat.advance(after).await?;
+                    return Err(seat.give_up("the spool is damaged").await);
+                };
+                tokio::try_join!(pledging(through), Stretch::of(logs, through))?
+            }
+        };
+        let Stretch { mut writes, through, log_bytes } = stretch;
         if !is_spooled && spool.through > start {
             return Ok(None);
+        } else if through < spool.through {
+            self.ahead.start(spool, through);
         }
 
-        let mut writes = merge(logs).await?;
         let moments = Vec::from_iter(
             take_sightings(&mut writes).into_iter().filter_map(moments::of_sighting),
         );
@@ -285,7 +349,9 @@ impl<'a> Shipper<'a> {
 
     /// A cursor outlasts a full stop, in which the cluster may have lost commits, or been replaced by a copy.
     async fn check_past(&mut self, start: Timestamp, epoch: Epoch) -> Result<(), Error> {
-        if epoch.0 >= start.epoch().0 + LEAST_LEAP {
+        if self.epoch != Some(epoch)
+            && leaps::is_any_between(self.source, start.epoch(), epoch).await?
+        {
             return Err(self.seat.give_up("the cluster has accepted a loss").await);
         } else if epoch != self.stores.0 {
             let present = self.seat.operator.fingerprints().await;
@@ -317,7 +383,7 @@ pub(crate) async fn read_commits(
 
 pub(crate) async fn merge(logs: Vec<Logs>) -> Result<Vec<(Timestamp, RowKey, Change)>, Error> {
     let merging = move || {
-        let mut parts = logs.into_iter().map(Logs::merge);
+        let mut parts = side_by_side(logs, Logs::merge).into_iter();
         let first = parts.next().unwrap_or(Ok(Vec::new()))?;
         parts.try_fold(first, |mut all, part| part.map(|it| all.extend(it)).map(|()| all))
     };

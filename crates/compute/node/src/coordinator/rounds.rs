@@ -101,6 +101,7 @@ impl Rounds {
             watermark: all.installed_through,
             horizon: all.horizon,
             marks: all.marks,
+            replay_starts: all.replay_starts,
             is_hurried: all.has_long_log,
             some_log_is_full: all.has_full_log,
             some_shelf_is_full: all.has_full_shelf,

@@ -127,6 +127,7 @@ impl LiveShard {
                 transactions.with(transaction, |it| it.pass_booking(shard, ticket, blocker))
             }
             Message::Prompt => {}
+            Message::ReplayStarts(starts) => shard.progress.replay_starts.merge(&starts),
             Message::Replay(entries) => recovery.replay.take_on(entries),
             Message::HandedOver { nominee, ticket, patron, location, has_sharers } => {
                 let patron = TransactionId { node: from, number: patron };

@@ -76,6 +76,11 @@ impl Recovery {
         }
         self.progress = Progress::default();
         self.replay.stop(is_new_era.then_some(installed), shard.progress.saved_through);
+        if shard.speaks_for_node() && !shard.progress.replay_starts.is_empty() {
+            for &newcomer in &joined {
+                shard.send(newcomer, Message::ReplayStarts(shard.progress.replay_starts.clone()));
+            }
+        }
         shard.contribute(Part::Reached { barrier: Barrier::Entered, headway: self.headway });
 
         if is_new_era {

@@ -5,3 +5,4 @@ pub(crate) mod newcomers;
 pub(crate) mod prepared;
 pub(crate) mod relock;
 pub(crate) mod replay;
+pub mod starts;

@@ -140,7 +140,7 @@ impl Replay {
     pub fn start(&mut self, shard: &mut Services) {
         for log in share_of_logs(shard).into_iter().skip(planted!(skip_one_log).into()) {
             if self.begun.insert(log) {
-                self.unread.push_back((log, 0));
+                self.unread.extend(shard.progress.replay_starts.of(log).map(|start| (log, start)));
             }
         }
         (self.is_running, self.cached_through) = (true, self.find_cached_through());

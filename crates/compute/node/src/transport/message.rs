@@ -11,6 +11,7 @@ use tidepool_cache::{
 use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
 use crate::coordinator::deadlock::Intention;
+use crate::recovery::starts::ReplayStarts;
 use crate::transactions::drawn_keys::KeyCall;
 use crate::transactions::ranking::{Errand, RankedCommit, RankedDraw};
 use crate::wal::{EncodedWrites, TrimMarks};
@@ -124,6 +125,8 @@ pub enum Message {
     },
     /// Entries of a former member's log, for the receiver to replay.
     Replay(Vec<bytes::Bytes>),
+    /// For a shard that has joined.
+    ReplayStarts(ReplayStarts),
     /// See [`tidepool_protocol::Post`].
     Parcel(bytes::Bytes),
     /// The three of `transactions/ranking.rs`. A record is answered as that of a [`Submission`] is.
@@ -347,6 +350,7 @@ pub struct Round {
     pub watermark: Timestamp,
     pub horizon: Horizon,
     pub marks: TrimMarks,
+    pub replay_starts: ReplayStarts,
     pub is_hurried: bool,
     pub some_log_is_full: bool,
     pub some_shelf_is_full: bool,
@@ -359,6 +363,7 @@ pub struct Report {
     pub installed_through: Timestamp,
     pub horizon: Horizon,
     pub marks: TrimMarks,
+    pub replay_starts: ReplayStarts,
     pub has_long_log: bool,
     pub has_full_log: bool,
     pub has_full_shelf: bool,
@@ -380,6 +385,7 @@ impl Report {
         self.horizon.through = self.horizon.through.min(other.horizon.through);
         self.horizon.pinned.extend(other.horizon.pinned);
         self.marks = self.marks.least(other.marks);
+        self.replay_starts.merge(&other.replay_starts);
         self.has_long_log |= other.has_long_log;
         self.has_full_log |= other.has_full_log;
         self.has_full_shelf |= other.has_full_shelf;

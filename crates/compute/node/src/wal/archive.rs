@@ -9,8 +9,10 @@ use tidepool_base::storage::LogIndex;
 
 use crate::wal::Log;
 
-/// About the most that one answer to a backup holds.
-const PAGE_BYTES: usize = 4 << 20;
+/// About the most that the first answer to a backup holds. All logs may give one at once.
+const FIRST_PAGE_BYTES: usize = 4 << 20;
+/// Each answer has a new link, which takes many round trips to get up to speed.
+const LATER_PAGE_BYTES: usize = 12 << 20;
 /// About the most of a shelf that is read at a time.
 const SHELVED_BYTES_AT_ONCE: usize = 32 << 20;
 
@@ -44,7 +46,7 @@ impl Log {
         let (mut entries, mut bytes, mut next) = (Vec::new(), 0, None);
         for (index, entry) in (self.first_in_memory..).zip(&self.entries) {
             if index >= from && entry.outline.newest > after && entry.outline.oldest <= through {
-                if bytes >= PAGE_BYTES {
+                if bytes >= if from == 0 { FIRST_PAGE_BYTES } else { LATER_PAGE_BYTES } {
                     next = Some(index);
                     break;
                 }

@@ -10,6 +10,7 @@
 //! time of day while that is recent (`transport/time_of_day.rs`). To most readers that is a record without writes.
 
 pub(crate) mod archive;
+pub(crate) mod records;
 pub(crate) mod retention;
 mod shelf;
 mod space;
@@ -42,7 +43,7 @@ const BULK_RECORD_BYTES: usize = 32 << 10;
 const SLOWEST_BYTES_PER_MILLISECOND: usize = 4 << 10;
 /// Longer than a change waits for its page to be written.
 const LONGEST_WITHOUT_TRIM: Duration = Duration::from_secs(15);
-/// How many full logs a backup may fall behind. A recovery reads a dead node's shelf too.
+/// How many full logs a backup may fall behind. A start after a full stop reads the shelves too.
 const LOGS_PER_SHELF: usize = 16;
 
 pub fn record_bytes(write: &Write) -> usize {
@@ -372,6 +373,12 @@ impl Log {
         })
     }
 
+    /// Where it would be trimmed without a backup, if that is further. The last durable entry has the latest time of all.
+    pub fn replay_start(&self) -> Option<LogIndex> {
+        let unsaved = self.first_untrimmed() + self.shelf.excused() as u64;
+        (self.shelf.excused() > 0).then(|| unsaved.min(self.durable_end() - 1))
+    }
+
     fn first_untrimmed(&self) -> LogIndex {
         self.first_in_memory - self.shelf.entries().len() as u64
     }
@@ -416,25 +423,6 @@ pub struct LoggedWrites {
 impl LoggedWrites {
     pub fn of(entry: Bytes) -> LoggedWrites {
         LoggedWrites { rest: entry, ..LoggedWrites::default() }
-    }
-
-    /// The entry without the records whose first write is to such a row. What is unreadable stays.
-    pub fn leave_out(entry: Bytes, is_unwanted: impl Fn(&RowKey) -> bool) -> Bytes {
-        let (mut writes, mut kept) = (LoggedWrites::of(entry.clone()), Vec::new());
-        let (mut start, mut copied, mut is_left_out) = (0, 0, None);
-        while let Some(Ok(write)) = writes.next() {
-            is_left_out.get_or_insert_with(|| is_unwanted(&write.row));
-            if writes.record.2 == 0 {
-                let end = entry.len() - writes.rest.len();
-                if is_left_out.take() == Some(true) {
-                    kept.push(&entry[copied..start]);
-                    copied = end;
-                }
-                start = end;
-            }
-        }
-        kept.push(&entry[copied..]);
-        if copied == 0 { entry } else { kept.concat().into() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -35,10 +35,12 @@ pub struct Retention {
 }
 
 /// What the spool's floor does to the logs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
     #[default]
     None,
+    /// Some log is long, so a load will soon have to wait.
+    Rising,
     /// Entries above it leave memory, and only the stores keep them.
     Shelving,
     Overflowing,
@@ -48,8 +50,10 @@ impl Pressure {
     pub fn of(floor: Timestamp, saved_through: Timestamp, round: &Round) -> Pressure {
         match floor < saved_through {
             true if round.some_shelf_is_full => Pressure::Overflowing,
-            false if !round.some_log_is_full => Pressure::None,
-            _ => Pressure::Shelving,
+            true => Pressure::Shelving,
+            false if round.some_log_is_full => Pressure::Shelving,
+            false if round.is_hurried => Pressure::Rising,
+            false => Pressure::None,
         }
     }
 }

@@ -80,6 +80,10 @@ impl Shelf {
         Size { ordinary_bytes: self.size.ordinary_bytes - self.excused_bytes, ..self.size }
     }
 
+    pub fn excused(&self) -> usize {
+        self.excused
+    }
+
     pub fn excused_bytes(&self) -> usize {
         self.excused_bytes
     }

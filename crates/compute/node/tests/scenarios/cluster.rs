@@ -36,7 +36,9 @@ pub struct Cluster {
     pub now: Moment,
     pub steps: u64,
     pub step_time: Duration,
-    logs: BTreeMap<Incarnation, Vec<Bytes>>,
+    logs: BTreeMap<Incarnation, BTreeMap<u64, Bytes>>,
+    /// By all replays so far.
+    pub entries_read: usize,
     pages: BTreeMap<PageId, (PageVersion, Vec<u8>, u32)>,
     dropped: BTreeSet<TreeId>,
     /// These nodes' appends are kept waiting.
@@ -77,6 +79,7 @@ impl Cluster {
             steps: 0,
             step_time: STEP,
             logs: BTreeMap::new(),
+            entries_read: 0,
             pages: BTreeMap::new(),
             dropped: BTreeSet::new(),
             stalled_logs: Vec::new(),
@@ -269,20 +272,19 @@ impl Cluster {
     fn store(&mut self, from: Incarnation, command: StorageCommand) -> Option<StorageEvent> {
         Some(match command {
             StorageCommand::Append { index, entry } => {
-                self.logs.entry(from).or_default().push(entry);
+                self.logs.entry(from).or_default().insert(index, entry);
                 StorageEvent::Durable { end: index + 1 }
             }
             StorageCommand::Seal { log } => StorageEvent::Sealed { log },
             StorageCommand::SetAside { .. } => StorageEvent::SetAside { is_granted: true },
-            StorageCommand::ReadLog { log, .. } => {
-                let entries = self.logs.get(&log).cloned().unwrap_or_default();
+            StorageCommand::ReadLog { log, from } => {
+                let entries = self.logs.entry(log).or_default().range(from..);
+                let entries = Vec::from_iter(entries.map(|it| it.1.clone()));
+                self.entries_read += entries.len();
                 StorageEvent::LogRead { log, entries, next: None }
             }
             StorageCommand::Trim { before } => {
-                // Only a seal reads a log, and it reads to the end, so the places don't matter.
-                let log = self.logs.entry(from).or_default();
-                let end = self.nodes[&from].metrics().log_appends;
-                log.drain(..log.len().saturating_sub((end - before) as usize));
+                self.logs.entry(from).or_default().retain(|&index, _| index >= before);
                 return None;
             }
             StorageCommand::DropTree { tree } => {

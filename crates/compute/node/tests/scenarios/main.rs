@@ -34,6 +34,7 @@ mod quarantine;
 mod queues;
 mod ranks;
 mod retirement;
+mod shelves;
 mod slow_logs;
 mod split;
 mod survivors;

@@ -1,6 +1,7 @@
 //! The scribe's work for the [`Spool`]: it holds the logs, moves them into reels when a backup is behind, and keeps the budget.
 
 mod filling;
+mod pace;
 mod ticks;
 
 use std::cell::{Cell, RefCell};
@@ -10,22 +11,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidepool_base::{Change, Timestamp};
-use tidepool_catalog::{Errand, FEED_ANNOUNCEMENT, FeedRow, standby_mark};
+use tidepool_catalog::{Errand, FEED_ANNOUNCEMENT, FeedKey, FeedRow, standby_mark};
 use tidepool_node::{FeedInquiry, Pressure};
-use tidepool_txn::{Engine, Premise, RowKey, Write, closed_mark};
+use tidepool_txn::{
+    Engine, EngineError, LockMode, Premise, RowKey, WaitPolicy, Write, closed_mark,
+};
 use tokio::time::{Instant, sleep};
 
+use self::filling::{Completion, Failure};
+use self::pace::{Seen, Since};
 pub(super) use self::ticks::tick_now;
 use super::state::{Gauges, Process};
 use crate::error::Outcome;
-use crate::{Amendment, Spool};
+use crate::{Amendment, Operator, Spool};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const TIDY_INTERVAL: Duration = Duration::from_millis(500);
-/// A backup that keeps up moves the floor every second, and nothing is then copied.
-const FIRST_BATCH_DELAY: Duration = Duration::from_secs(3);
 const OUTAGE: Duration = Duration::from_secs(2);
-const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a backup may be silent, or the stores without room, before that counts as lasting.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -37,33 +39,64 @@ pub(super) async fn read(errand: Errand) -> Outcome<Spool> {
     decode(errand.read(Spool::key(), None).await?)
 }
 
-/// Says whether it was accepted, and what the spool is then. Without `changes` it is one write, which full logs and full stores take.
+/// Says whether all were accepted, and what the spool is then. Without `changes` it is one write, which full logs and full stores take.
 pub(super) async fn amend(
     errand: Errand,
-    amendment: Amendment,
+    amendments: Vec<Amendment>,
     changes: Vec<(RowKey, Change)>,
 ) -> Outcome<(bool, Spool)> {
+    let leaves_as_is = |spool: &Spool| {
+        amendments.iter().cloned().try_fold(spool.clone(), Spool::amended).as_ref() == Some(spool)
+    };
+    if matches!(amendments[..], [Amendment::Fill { .. }])
+        && leaves_as_is(&decode(errand.read(Spool::key(), None).await?)?)
+    {
+        return add_rows(errand, leaves_as_is, changes).await;
+    }
     let before = decode(errand.lock(Spool::key()).await?)?;
-    let inherits = matches!(amendment, Amendment::Inherit { .. });
+    let inherits = matches!(amendments[..], [Amendment::Inherit { .. }]);
     // A cursor that began after the promotion would miss commits.
     if inherits && errand.read(standby_mark(), None).await?.is_none_or(|it| it == closed_mark()) {
         return Ok((false, before));
     }
     let (mut spool, begins) =
-        (before.clone(), inherits || matches!(amendment, Amendment::Begin { .. }));
+        (before.clone(), inherits || matches!(amendments[..], [Amendment::Begin { .. }]));
     if spool.has_new_cursor() {
         spool.start_new_cursors(errand.snapshot().await?);
     }
-    let Some(spool) = spool.amended(amendment) else { return Ok((false, before)) };
+    let Some(spool) = amendments.into_iter().try_fold(spool, Spool::amended) else {
+        return Ok((false, before));
+    };
     if begins {
         errand.close(FEED_ANNOUNCEMENT, true).await?;
     }
     let own =
         Write { row: Spool::key(), change: Change::Put(spool.to_row()), claim: Premise::Held };
+    commit(errand, own, changes).await.map(|()| (true, spool))
+}
+
+/// Many can do so at once. Their shared lock keeps the reel from being dropped meanwhile.
+async fn add_rows(
+    errand: Errand,
+    is_open: impl Fn(&Spool) -> bool,
+    changes: Vec<(RowKey, Change)>,
+) -> Outcome<(bool, Spool)> {
+    let locked = errand.lock_all(vec![Spool::key()], LockMode::Share, WaitPolicy::Wait).await?;
+    let spool = decode(locked.into_iter().flatten().next().and_then(|it| it.row))?;
+    let Some((first, _)) = changes.first().filter(|_| is_open(&spool)) else {
+        return Ok((false, spool));
+    };
+    // There is no such row. It keeps the commit out of archives and feeds.
+    let mark =
+        Write { row: FeedKey::Spool.of(&first.key), change: Change::Delete, claim: Premise::Any };
+    commit(errand, mark, changes).await.map(|()| (true, spool))
+}
+
+async fn commit(errand: Errand, first: Write, changes: Vec<(RowKey, Change)>) -> Outcome<()> {
     let others =
         changes.into_iter().map(|(row, change)| Write { row, change, claim: Premise::Any });
-    match errand.commit_history([own].into_iter().chain(others).collect()).await? {
-        true => Ok((true, spool)),
+    match errand.commit_history([first].into_iter().chain(others).collect()).await? {
+        true => Ok(()),
         false => Err("the spool's row was lost".into()),
     }
 }
@@ -71,8 +104,16 @@ pub(super) async fn amend(
 /// Runs for ever, on the first shard of every node.
 pub(super) async fn keep(process: Arc<Process>, engine: Rc<dyn Engine>) {
     let (spool, pressure, seen) = Default::default();
-    let scribe =
-        Scribe { process, engine, spool, pressure, looked: Cell::new(Instant::now()), seen };
+    let operator = Arc::new(process.operator());
+    let scribe = Scribe {
+        process,
+        operator,
+        engine,
+        spool,
+        pressure,
+        looked: Cell::new(Instant::now()),
+        seen,
+    };
     tokio::join!(
         scribe.keep_holding(),
         scribe.keep_filling(),
@@ -83,6 +124,7 @@ pub(super) async fn keep(process: Arc<Process>, engine: Rc<dyn Engine>) {
 
 struct Scribe {
     process: Arc<Process>,
+    operator: Arc<Operator>,
     engine: Rc<dyn Engine>,
     /// As it was last read, while this node is the scribe.
     spool: RefCell<Option<Spool>>,
@@ -92,29 +134,9 @@ struct Scribe {
     seen: RefCell<BTreeMap<u32, Seen>>,
 }
 
-struct Seen {
-    beats: Since<u64>,
-    stored: Since<Timestamp>,
-}
-
-/// A value, and when it last changed.
-struct Since<T>(T, Instant);
-
-impl<T: PartialEq> Since<T> {
-    fn now(value: T) -> Since<T> {
-        Since(value, Instant::now())
-    }
-
-    fn update(&mut self, value: T) {
-        if self.0 != value {
-            *self = Since::now(value);
-        }
-    }
-}
-
 impl Scribe {
     async fn amend(&self, amendment: Amendment) -> Outcome<bool> {
-        Ok(amend(Errand::begin(&self.engine)?, amendment, Vec::new()).await?.0)
+        Ok(amend(Errand::begin(&self.engine)?, vec![amendment], Vec::new()).await?.0)
     }
 
     async fn keep_holding(&self) {
@@ -156,10 +178,8 @@ impl Scribe {
         if let Some(spool) = &spool {
             gauges.bytes = spool.bytes_after(Timestamp::ZERO);
             for (&tag, cursor) in &spool.cursors {
-                let (beats, stored) = (Since::now(cursor.beats), Since::now(cursor.stored));
-                let seen = seen.entry(tag).or_insert(Seen { beats, stored });
-                seen.beats.update(cursor.beats);
-                seen.stored.update(cursor.stored);
+                let seen = seen.entry(tag).or_insert_with(|| Seen::of(cursor));
+                seen.update(cursor);
                 if cursor.gap.is_some() {
                     gauges.gaps += u64::from(!cursor.lapses());
                 } else {
@@ -185,15 +205,15 @@ impl Scribe {
             if !self.is_batch_due(&spool, floor.1.elapsed()) {
                 continue;
             }
-            match filling::add_batch_aside(self.process.clone()).await {
+            match self.fill().await {
                 Ok(()) => full_since = None,
-                Err(filling::Failure::DiskFull) => {
+                Err(Failure::DiskFull) => {
                     if full_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
                         self.give_up_hindmost(&spool, "the stores were full").await;
                         full_since = None;
                     }
                 }
-                Err(filling::Failure::Passing(error)) => {
+                Err(Failure::Passing(error)) => {
                     tracing::debug!(error, "no batch was spooled")
                 }
             }
@@ -201,25 +221,36 @@ impl Scribe {
         }
     }
 
-    fn is_batch_due(&self, spool: &Spool, standstill: Duration) -> bool {
-        let Some(floor) = spool.floor().filter(|_| !spool.has_new_cursor()) else {
-            return false;
-        };
-        if self.pressure.get() != Pressure::None {
-            return standstill >= BATCH_INTERVAL;
+    /// Adds one batch, or more while the logs have a backlog.
+    async fn fill(&self) -> Result<(), Failure> {
+        let mut completions = filling::start(self.process.clone(), self.operator.clone());
+        while let Some(completion) = completions.recv().await {
+            let Completion { amendments, header, go_on } = completion?;
+            let completing = async {
+                amend(Errand::begin(&self.engine)?, amendments, Vec::from_iter(header)).await
+            };
+            let outcome = completing.await;
+            self.seen.borrow_mut().values_mut().for_each(Seen::note_batch);
+            match outcome {
+                Ok((true, spool)) if self.is_batch_due(&spool, Duration::MAX) => {
+                    _ = go_on.send(spool)
+                }
+                Ok((true, _)) => {}
+                Ok((false, _)) => return Err(Failure::overtaken()),
+                Err(error) if matches!(error.downcast_ref(), Some(EngineError::DiskFull)) => {
+                    return Err(Failure::DiskFull);
+                }
+                Err(error) => return Err(Failure::Passing(error.to_string())),
+            }
         }
-        // A load waits for room in the logs, and so goes at the pace of a backup that runs, before it has used up the budget.
-        let seen = self.seen.borrow();
-        let is_moving = |tag| seen.get(&tag).is_some_and(|it| it.stored.1.elapsed() < PATIENCE);
-        let is_pacing =
-            spool.unbroken().filter(|it| it.1.stored <= spool.through).any(|(tag, it)| {
-                it.runner.is_some()
-                    && is_moving(tag)
-                    && 2 * spool.bytes_after(it.stored) > it.terms.budget_bytes
-            });
-        let would_pass_one = spool.unbroken().any(|it| it.1.stored == floor);
-        let delay = if would_pass_one { FIRST_BATCH_DELAY } else { BATCH_INTERVAL };
-        !is_pacing && standstill >= delay
+        Ok(())
+    }
+
+    fn is_batch_due(&self, spool: &Spool, standstill: Duration) -> bool {
+        let is_scribe = self.spool.borrow().is_some();
+        is_scribe
+            && pace::delay(spool, &self.seen.borrow(), self.pressure.get())
+                .is_some_and(|delay| standstill >= delay)
     }
 
     async fn keep_tidying(&self) {

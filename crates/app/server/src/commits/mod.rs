@@ -1,17 +1,21 @@
 //! The one stream of commits that backups, standbys and the change feed all rest on: every log, merged in commit order.
 
+mod former;
+mod harvest;
+
 use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tidepool_base::Timestamp;
 use tidepool_base::control::{Member, View};
-use tidepool_base::storage::{StorageCommand, StorageEvent};
-use tidepool_base::{Incarnation, Timestamp};
 use tidepool_catalog::FeedKey;
 use tidepool_feed::LoggedChange;
 use tidepool_node::{LoggedWrite, LoggedWrites};
 
+pub(crate) use self::former::FormerLogs;
+use self::harvest::Harvest;
 use crate::{Operator, ServerError, StoreLinks, side_by_side};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -29,11 +33,6 @@ pub struct Logs {
     entries: Vec<Bytes>,
 }
 
-struct OneLog {
-    through: Timestamp,
-    entries: Vec<Bytes>,
-}
-
 impl Logs {
     /// They have every commit above `after` and up to [`Self::through`], unless it has been trimmed. The caller must see
     /// to that. `watermark` must have been known when `view` was current.
@@ -43,20 +42,23 @@ impl Logs {
         after: Timestamp,
         watermark: Timestamp,
     ) -> Result<Logs, ServerError> {
-        let own = view.members.iter().map(|member| read_member(operator, member, after, watermark));
-        let own = stream::iter(Vec::from_iter(own)).buffer_unordered(LOGS_AT_ONCE).try_collect();
-        // Former members committed only in earlier epochs.
-        let former = view.former.iter().filter(|_| after.epoch() < view.epoch);
-        let former = read_former(operator, former.copied().collect());
-        let (own, former): (Vec<OneLog>, _) = tokio::try_join!(own, former)?;
-        let through = own.iter().map(|it| it.through).fold(watermark, Timestamp::min);
-        let entries = own.into_iter().flat_map(|it| it.entries).chain(former).collect();
-        Ok(Logs { after, through, entries })
+        let harvest = Harvest::of(after, watermark);
+        let own = view.members.iter().map(|member| read_member(operator, member, &harvest));
+        let own = all_of(own.collect());
+        let former = async {
+            // Former members committed only in earlier epochs.
+            let logs = if after.epoch() < view.epoch { &view.former[..] } else { &[] };
+            operator.former_logs.seal(operator, logs).await?;
+            let reads = logs.iter().map(|&log| operator.former_logs.read(operator, log, &harvest));
+            all_of(reads.collect()).await
+        };
+        tokio::try_join!(own, former)?;
+        Ok(Logs { after, through: harvest.through(), entries: harvest.into_entries() })
     }
 
     /// From what [`Self::into_records`] gave.
     pub(crate) fn of(records: Bytes, after: Timestamp, through: Timestamp) -> Logs {
-        Logs { after, through, entries: vec![records] }
+        Logs { after, through, entries: LoggedWrites::cut(records, BYTES_PER_SHARE) }
     }
 
     /// All as one entry, which may have some from outside its span, and whether they are only the spool's ticks.
@@ -147,59 +149,42 @@ fn thinned(entry: Bytes) -> Bytes {
     }
 }
 
+async fn all_of(
+    reads: Vec<impl Future<Output = Result<(), ServerError>>>,
+) -> Result<(), ServerError> {
+    stream::iter(reads).buffer_unordered(LOGS_AT_ONCE).try_collect().await
+}
+
 async fn read_member(
     operator: &Operator,
     member: &Member,
-    after: Timestamp,
-    through: Timestamp,
-) -> Result<OneLog, ServerError> {
-    let mut log = OneLog { through, entries: Vec::new() };
-    let (mut next, mut stores) = (Some(0), None);
+    harvest: &Harvest,
+) -> Result<(), ServerError> {
+    let (log, mut next, mut stores) = (member.incarnation, Some(0), None);
+    let ask = async |from| {
+        let excerpt = operator.log_excerpt(member, harvest.after, harvest.through(), from).await?;
+        harvest.limit(excerpt.through);
+        Ok::<_, ServerError>(excerpt)
+    };
     while let Some(from) = next {
-        let excerpt = operator.log_excerpt(member, after, log.through, from).await?;
-        let mut shelved = excerpt.shelved;
-        while !shelved.is_empty() {
-            let stores =
-                stores.get_or_insert_with(|| StoreLinks::to_log(operator, member.incarnation));
-            let (entries, rest) =
-                stores.read_log(member.incarnation, shelved.clone(), PATIENCE).await?;
-            shelved.start += entries.len() as u64;
-            if shelved.start != rest.unwrap_or(shelved.end) {
+        let excerpt = ask(from).await?;
+        excerpt.entries.into_iter().for_each(|entry| harvest.add(thinned(entry)));
+        let (mut unread, mut through) = (Vec::from([excerpt.shelved]), excerpt.through);
+        while unread.iter().any(|it| !it.is_empty()) {
+            // Other logs have filled the harvest, so less of this shelf is wanted.
+            if harvest.through() < through {
+                let shorter = ask(from).await?;
+                unread.iter_mut().for_each(|it| it.end = it.end.min(shorter.shelved.end));
+                through = shorter.through;
+            }
+            let stores = stores.get_or_insert_with(|| StoreLinks::to_log(operator, log));
+            let (read, entries) = stores.read_log(log, &mut unread, PATIENCE).await?;
+            if read.iter().map(|it| it.end - it.start).sum::<u64>() != entries.len() as u64 {
                 return Err(ServerError::Refused("a log was trimmed as it was read".into()));
             }
-            log.entries.extend(entries.into_iter().map(thinned));
+            entries.into_iter().for_each(|entry| harvest.add(thinned(entry)));
         }
-        log.entries.extend(excerpt.entries.into_iter().map(thinned));
-        (log.through, next) = (excerpt.through, excerpt.next);
+        next = excerpt.next;
     }
-    Ok(log)
-}
-
-/// All untrimmed entries of shards that are no longer members, read as in a recovery. A log that has been retired has none.
-/// A seal needs links to all stores, so they share those.
-async fn read_former(
-    operator: &Operator,
-    logs: Vec<Incarnation>,
-) -> Result<Vec<Bytes>, ServerError> {
-    let (mut all_entries, mut unread) = (Vec::new(), logs.len());
-    if unread == 0 {
-        return Ok(all_entries);
-    }
-    let mut stores = StoreLinks::connect(operator);
-    logs.into_iter().for_each(|log| stores.command(StorageCommand::Seal { log }));
-    while unread > 0 {
-        let (log, next) = match stores.next_event(PATIENCE).await? {
-            StorageEvent::Sealed { log } => (log, Some(0)),
-            StorageEvent::LogRead { log, entries, next } => {
-                all_entries.extend(entries.into_iter().map(thinned));
-                (log, next)
-            }
-            other => unreachable!("a reader of logs was told {other:?}"),
-        };
-        match next {
-            Some(from) => stores.command(StorageCommand::ReadLog { log, from }),
-            None => unread -= 1,
-        }
-    }
-    Ok(all_entries)
+    Ok(())
 }
