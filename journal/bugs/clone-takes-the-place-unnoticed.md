@@ -9,6 +9,6 @@ A copy of the disks ran under the original's addresses, and backed up first. The
 **Fix.** A cluster that is refused leaves a claim in the place, which says how far it has each series (`backup/src/dispute.rs`). A state beyond that is restored or promoted only with `--folder`.
 One that is proved to be the copy leaves none, so a rehearsal on copied files does not disturb production's restores.
 
-**What is left.** Until the original tries to back up, nothing can know of it. A standby that has followed the clone by then stays there, and `promote` without `--from` sees no claim.
+**What is left.** Until the original tries to back up, nothing can know of it. A standby that has followed the clone by then stays there, but [is not promoted unasked](standby-of-a-clone-was-promoted-unasked.md).
 
 **Test.** `other_clusters.rs`.

@@ -203,6 +203,10 @@ fn a_clone_that_has_gone_on_in_the_series_is_not_mixed_with_the_original() {
         let refusal = fail(heir.tidepool(command).arg("--from").arg(&archive));
         assert!(refusal.contains("may be of a clone"), "{refusal}");
     }
+    let mut standby = standing_by(&heir, &archive);
+    while !standby.error_line().contains("may be of a clone") {}
+    let refusal = fail(&mut heir.tidepool(&["promote"]));
+    assert!(refusal.contains("may be of a clone"), "{refusal}");
     assert_eq!(payments(&restore(&archive, &["--at", &common])), ["1"]);
 }
 

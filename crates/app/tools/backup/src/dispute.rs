@@ -13,8 +13,11 @@ use crate::Error;
 use crate::archive::{Archive, Series};
 use crate::history::{History, LastNote, Note};
 use crate::survey::Survey;
+use crate::target::{Position, Target};
 
 const PREFIX: &str = "disputed-";
+/// At a standby: the file of a claim against the state that it has.
+const STANDBY_KEY: &[u8] = b"disputed";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Claim {
@@ -86,4 +89,30 @@ pub(crate) async fn expect_none(
         }
     }
     Ok(())
+}
+
+/// Has a standby's cluster know whether its state is disputed, since a promotion may not see the place.
+pub(crate) async fn tell_standby(
+    target: &Target,
+    archive: &Archive,
+    position: &Position,
+) -> Result<(), Error> {
+    let file = match expect_none(
+        archive,
+        &archive.series(position.series.clone()),
+        position.through,
+    )
+    .await
+    {
+        Err(Error::Disputed { file, .. }) => Some(file),
+        outcome => outcome.map(|()| None)?,
+    };
+    if target.load(STANDBY_KEY).await? != file {
+        target.store(STANDBY_KEY, file.as_ref()).await?;
+    }
+    file.map_or(Ok(()), |file| Err(Error::DisputedStandby(file)))
+}
+
+pub(crate) async fn expect_none_known(target: &Target) -> Result<(), Error> {
+    target.load(STANDBY_KEY).await?.map_or(Ok(()), |file| Err(Error::DisputedStandby(file)))
 }

@@ -49,6 +49,11 @@ pub enum Error {
         common.as_ref().map(|it| format!(" (the last that both have is {it})")).unwrap_or_default()
     )]
     Disputed { series: String, file: String, common: Option<String> },
+    #[error(
+        "this standby's rows may be of a clone: another cluster with the same past was refused its repository, \
+         and has left {0} there. To promote it all the same, add --accept-loss"
+    )]
+    DisputedStandby(String),
     #[error("the standby would end up in {series}, and not in {chosen}")]
     OtherFolder { series: String, chosen: String },
     #[error(

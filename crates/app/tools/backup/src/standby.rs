@@ -35,6 +35,7 @@ use crate::{BackupOptions, Error, dispute, first_site, restore, survey, taking_o
 const POLL: Duration = Duration::from_millis(100);
 /// After this long without a segment, it looks for a series that has taken the place of its own.
 const SILENCE: Duration = Duration::from_secs(10);
+const DISPUTE_INTERVAL: Duration = Duration::from_secs(2);
 /// Whether the standby was last run with a delay.
 const DELAYED_KEY: &[u8] = b"delayed";
 
@@ -193,7 +194,15 @@ pub(crate) async fn follow(site: &Site<'_>, options: &StandbyOptions) -> Result<
     }
     announce(News::Serving(follower.at.position.time));
     let (mut heard, max_delay) = (Instant::now(), options.max_delay.unsigned_abs());
+    let mut looked = Instant::now();
     while !stop.get() {
+        if looked.elapsed() >= DISPUTE_INTERVAL {
+            if let Err(error) = dispute::tell_standby(target, archive, &follower.at.position).await
+            {
+                tracing::warn!(%error, "cannot vouch for the archive");
+            }
+            looked = Instant::now();
+        }
         match target.overriding_readers(max_delay, follower.step()).await {
             Ok(true) => heard = Instant::now(),
             Ok(false) => sleep(POLL).await,
@@ -236,6 +245,12 @@ pub async fn promote(cluster: ClusterOptions, options: &PromoteOptions) -> Resul
         && matches!(target.state().await?.map(|it| it.stage), Some(Stage::Following(_)))
     {
         return Err(Error::DelayedByVariable);
+    }
+    if options.from.is_none()
+        && !options.accept_loss
+        && matches!(target.state().await?.map(|it| it.stage), Some(Stage::Following(_)))
+    {
+        dispute::expect_none_known(&target).await?;
     }
     let open = |(from, _): &(String, _)| Archive::open(from, &options.key, false);
     let mut archive = options.from.as_ref().map(open).transpose()?;
