@@ -42,7 +42,7 @@ A death in a load on slow links closed the cluster [for 5 to 20 s](loads-on-slow
 ## Why the simulator missed them
 
 - **No heir ever took a pending write.** The mark `heir_takes_pending_writes` was not reached in 200 seeds, and no test asked for it. It takes an insert into a retired range in the moment before the heir is written. The ambush `RefillEmptiedRange` now does that.
-- **Its drains took milliseconds,** since its trees have few leaves. The loss needs one that outlasts a prune. Half of the seeds now delay theirs.
+- **Its drains took milliseconds,** since its trees have few leaves. The loss needs one that outlasts a prune. Many seeds now delay theirs. At first those with the trial of evictions in a row did too, and one failed its rule `replay`, which times the drain. They have no delay now, and the rule is as it was.
 - **Its rule for trims asked the leaf.** A write counted as stored if the stored leaf declined it, which is the very inference that was wrong. The rule `repeat` asks the logs.
 - **Installs were put off only beyond 8,192 for a tree,** which its transactions seldom have. So late ones were few, and stood in the same queues as whatever might have passed them. Its large transactions met no ANALYZE.
 

@@ -163,6 +163,9 @@ impl Director {
             Ambush::LosePage => self
                 .world
                 .spawn(None, async move { _ = Client::new(world, process).lose_page().await }),
+            Ambush::LosePageInSql => self.world.spawn(None, async move {
+                _ = Client::new(world, process).lose_page_in_sql().await
+            }),
             _ => self.world.spawn(Some(process), Client::new(world, process).lay(ambush)),
         };
         let obstacle =

@@ -157,6 +157,18 @@ impl Shape {
         let stores =
             founding_stores + if of_stores.percent(20) { 1 + seed as usize % 3 } else { 0 };
         let replays_lazily = Random::new(seed.rotate_left(16) ^ 12).percent(50);
+        let trials = match (stack, weather) {
+            (Stack::Full, Weather::Stormy) => {
+                Trial::draw(&mut Random::new(seed.rotate_left(32) ^ 4))
+            }
+            _ => Vec::new(),
+        };
+        let mut node = node_config(random, seed);
+        // That trial times the drain.
+        if !trials.contains(&Trial::EvictionsInARow) {
+            let delays = [0, 0, 400, 1200].map(millis);
+            node.cache.drain_delay = Random::new(seed.rotate_left(16) ^ 13).pick(&delays);
+        }
         Shape {
             seed,
             drawn_from: seed,
@@ -170,7 +182,7 @@ impl Shape {
             founding_stores,
             has_zones: seed.is_multiple_of(2),
             comparison_interval: of_stores.pick(&[millis(300), seconds(8)]),
-            node: node_config(random, seed),
+            node,
             quorum: tidepool_store_client::Config {
                 window_bytes: random.pick(&[8 << 10, 2 << 20]),
                 backlog_bytes: random.pick(&[16 << 10, 4 << 20]),
@@ -187,12 +199,7 @@ impl Shape {
             rounds: random.between(2..=8),
             faults: faults(&mut random.fork(), stack, weather, broken_clocks),
             ambushes: ambushes(&mut Random::new(seed.rotate_left(32) ^ 2), weather),
-            trials: match (stack, weather) {
-                (Stack::Full, Weather::Stormy) => {
-                    Trial::draw(&mut Random::new(seed.rotate_left(32) ^ 4))
-                }
-                _ => Vec::new(),
-            },
+            trials,
             workload: Workload::draw(random, seed, nodes),
             sql: None,
             load: Load::Rushes,
@@ -206,7 +213,9 @@ impl Shape {
         self.nodes = self.nodes.min(8);
         self.workload.transactions_per_rush /= 2;
         let random = &mut Random::new(self.seed.rotate_left(40) ^ 6);
-        let odds = [(Ambush::StrandChain, 40), (Ambush::OutstayInSql, 20)].into_iter();
+        let odds =
+            [(Ambush::StrandChain, 40), (Ambush::OutstayInSql, 20), (Ambush::LosePageInSql, 15)]
+                .into_iter();
         let laid = odds.filter(|it| self.weather == Weather::Stormy && random.percent(it.1));
         let frozen = self.broken_clocks.then_some(Ambush::WakeFrozen);
         self.ambushes = laid.map(|it| it.0).chain(frozen).collect();
@@ -250,6 +259,7 @@ impl Shape {
         (shape.ambushes, shape.trials) = Default::default();
         // Its tables and the catalog's journal grow, which must not slow it by itself.
         (shape.node.cache.cache_bytes, shape.node.cache.page_bytes) = (1 << 30, 8192);
+        shape.node.cache.drain_delay = Duration::ZERO;
         // Only a slow sync lets a queue outlast its cause.
         shape.disk.usual = millis(4);
         shape
@@ -372,8 +382,6 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             } else {
                 CacheConfig::default().max_pending_bytes
             },
-            drain_delay: Random::new(seed.rotate_left(16) ^ 13)
-                .pick(&[0, 0, 400, 1200].map(millis)),
             ..CacheConfig::default()
         },
         // Small commits use gaps too, except in a fifth of the seeds, which run as shipped.

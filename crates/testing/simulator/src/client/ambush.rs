@@ -47,6 +47,7 @@ pub enum Ambush {
     /// See `replays.rs`.
     RefillEmptiedRange,
     LosePage,
+    LosePageInSql,
     /// These two are for clients that speak SQL. See `sql/ambush.rs`.
     StrandChain,
     OutstayInSql,
@@ -85,7 +86,7 @@ impl Client {
                 Ambush::SlowHandover => transaction.hand_over_slowly(false).await,
                 Ambush::HandoverToTheDead => transaction.hand_over_slowly(true).await,
                 Ambush::Recall => transaction.client.recall_in_every_way().await,
-                Ambush::RefillEmptiedRange | Ambush::LosePage => {
+                Ambush::RefillEmptiedRange | Ambush::LosePage | Ambush::LosePageInSql => {
                     unreachable!("it outlives its node")
                 }
                 Ambush::StrandChain | Ambush::OutstayInSql | Ambush::WakeFrozen => {

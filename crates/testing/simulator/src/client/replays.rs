@@ -1,4 +1,4 @@
-//! Ambushes for a replay. Each fills a tree of its own, brings that into a rare state, and kills nodes that have its pages.
+//! Ambushes for a replay. Each brings a tree into a rare state, and kills nodes that have its pages.
 //!
 //! Their client belongs to no process, and has accomplices make its requests.
 
@@ -9,7 +9,7 @@ use tidepool_base::{Change, Field, PageId, TreeId};
 use tidepool_txn::{Commit, Premise, Request, Write};
 
 use super::Client;
-use super::ambush::{await_eviction, until};
+use super::ambush::until;
 use super::transaction::Stop;
 use crate::program::ANY_THREAD;
 use crate::time::millis;
@@ -23,7 +23,7 @@ impl Client {
     /// neither, and after the death it is read well before that range is.
     pub async fn refill_emptied_range(mut self) -> Result<(), Stop> {
         let (world, tree) = (self.world.clone(), self.fill_new_tree().await?);
-        let pages = world.with(|world| world.pages_of(tree));
+        let pages = world.with(|world| world.pages_of(|it| it == tree));
         self.write_rows(tree, 6..ROWS - 6, false).await;
         until(&world, |world| pages.iter().any(|it| world.stored_pages.is_retired(it.1))).await;
         self.write_rows(tree, ROWS / 2..ROWS / 2 + 1, true).await;
@@ -47,21 +47,12 @@ impl Client {
             let is_put = self.random.percent(50);
             self.write_rows(tree, number..number + 1, is_put).await;
         }
-        let pages = world.with(|world| world.pages_of(tree));
+        let pages = world.with(|world| world.pages_of(|it| it == tree));
         let (_, page) = self.random.pick_any(&pages).ok_or(Stop::GaveUp)?;
-        let (keeper, time) = (world.clone(), self.random.millis(1500..=3500));
-        world.spawn(None, async move {
-            let end = keeper.now() + time;
-            keeper.with(|world| world.history.page_lost_at = Some(world.now()));
-            keeper.with(|world| world.ideal_storage.lost = Some(page));
-            while keeper.now() < end {
-                keeper.with(|world| world.tell_of_lost_page(page));
-                keeper.sleep(Duration::from_micros(500)).await;
-            }
-            keeper.with(|world| world.ideal_storage.lost = None);
-        });
-        let victim = self.kill_an_owner(tree).await?;
-        world.sleep(self.random.up_to(millis(300))).await;
+        let (victim, _) = self.random.pick(&pages);
+        let time = self.hide_page(page);
+        world.with(|world| world.crash_node(victim));
+        world.sleep(self.random.up_to(millis(800))).await;
         world.boot_node(victim);
         for _ in 0..8 {
             world.sleep(self.random.up_to(time / 4)).await;
@@ -73,6 +64,41 @@ impl Client {
         }
         world.sleep(time).await;
         Ok(())
+    }
+
+    /// The same, for a page of whichever table or index the clients of SQL are using.
+    pub async fn lose_page_in_sql(mut self) -> Result<(), Stop> {
+        let world = self.world.clone();
+        world.with(World::start_rush);
+        world.sleep(self.random.millis(5..=100)).await;
+        let pages = world.with(|world| world.pages_of(|tree| tree >= TreeId::FIRST_UNRESERVED));
+        let (owner, page) = self.random.pick_any(&pages).ok_or(Stop::GaveUp)?;
+        let time = self.hide_page(page);
+        world.with(|world| world.crash_node(owner));
+        // The last two see the recovery that follows the page's return.
+        for _ in 0..6 {
+            world.sleep(time / 4).await;
+            world.with(World::start_rush);
+        }
+        Ok(())
+    }
+
+    /// Returns for how long.
+    fn hide_page(&mut self, page: PageId) -> Duration {
+        let (world, time) = (self.world.clone(), self.random.millis(1500..=3500));
+        self.world.spawn(None, async move {
+            let end = world.now() + time;
+            world.with(|world| {
+                (world.history.page_lost_at, world.ideal_storage.lost) =
+                    (Some(world.now()), Some(page))
+            });
+            while world.now() < end {
+                world.with(|world| world.tell_of_lost_page(page));
+                world.sleep(Duration::from_micros(500)).await;
+            }
+            world.with(|world| world.ideal_storage.lost = None);
+        });
+        time
     }
 
     async fn fill_new_tree(&mut self) -> Result<TreeId, Stop> {
@@ -115,25 +141,15 @@ impl Client {
         until(&self.world, |world| world.staying_nodes().into_iter().all(|it| serves(world, it)))
             .await;
     }
-
-    /// Returns its process.
-    async fn kill_an_owner(&mut self, tree: TreeId) -> Result<usize, Stop> {
-        let pages = self.world.with(|world| world.pages_of(tree));
-        let (owner, _) = self.random.pick_any(&pages).ok_or(Stop::GaveUp)?;
-        let victim = self.world.with(|world| world.incarnation_in(owner)).ok_or(Stop::GaveUp)?;
-        self.world.with(|world| world.crash_node(owner));
-        await_eviction(&self.world, victim).await;
-        Ok(owner)
-    }
 }
 
 impl World {
     /// Each with the process of its owner.
-    fn pages_of(&self, tree: TreeId) -> Vec<(usize, PageId)> {
+    fn pages_of(&self, is_meant: impl Fn(TreeId) -> bool) -> Vec<(usize, PageId)> {
         let mut pages = Vec::new();
         for (process, node) in self.nodes.iter().enumerate() {
             let held = node.shards().into_iter().flat_map(|shard| shard.held_pages());
-            let owned = held.filter(|it| it.page.tree == tree && !it.is_copy);
+            let owned = held.filter(|it| is_meant(it.page.tree) && !it.is_copy);
             pages.extend(owned.map(|it| (process, it.page)));
         }
         pages
