@@ -21,5 +21,5 @@ And that full stores need only take the site's own rows. A step-down also drops 
 
 ## What is left
 
-A site that can reach no repository can't know. Nor can one whose repository has lost its `site-...` file when its backup starts.
+A site that can reach no repository can't know.
 The two messages that this adds are unknown to the nodes of 0.6, which hang up. No command waits for them, so the format stays 16.

@@ -410,7 +410,8 @@ impl Operator {
             let status = cluster_status(&self.options).await?;
             let old: Vec<_> =
                 status.view.members.iter().filter(|it| it.incarnation <= past).collect();
-            let serving = status.health.spare_nodes + usize::from(status.health.is_up);
+            let serves = status.health.is_up || status.health.is_read_only;
+            let serving = status.health.spare_nodes + usize::from(serves);
             // One that has died meanwhile is waited for only a little.
             let awaited = if began.elapsed() < READ_PATIENCE { members_before.max(1) } else { 1 };
             if old.is_empty() && serving >= awaited {

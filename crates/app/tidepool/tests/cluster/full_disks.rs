@@ -344,7 +344,7 @@ fn a_full_paired_site_steps_down_opens_again_and_is_closed_by_a_failover() {
     disks.fill(&mut first.connect(0));
     eventually("it steps down", || {
         disks.take_space();
-        first.tidepool(&["step-down"]).status().unwrap().success()
+        first.tidepool(&["step-down"]).output().unwrap().status.success()
     });
     disks.take_space();
     succeed(&mut at(first, "promote --from"));

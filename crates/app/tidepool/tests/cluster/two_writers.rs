@@ -213,3 +213,14 @@ fn a_takeover_whose_claim_is_lost_still_closes_the_old_site() {
     await_closing(&pair, 0);
     assert!(fail(&mut pair.command(0, "promote --from")).contains("has taken over"));
 }
+
+#[test]
+fn a_backup_whose_sites_file_is_lost_still_heeds_a_claim() {
+    let pair = Pair::small();
+    drop(pair.tools());
+    succeed(&mut pair.command(1, "promote --accept-loss --from"));
+    let is_of_site = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("site-");
+    files(&pair.archive).into_iter().filter(is_of_site).try_for_each(std::fs::remove_file).unwrap();
+    assert!(fail(&mut pair.command(0, "backup --follow --paired --to")).contains("has taken over"));
+    await_closing(&pair, 0);
+}

@@ -99,12 +99,17 @@ impl Pairing {
 
     /// Fails if the cluster is paired through another place. An empty directory might be one whose volume is away.
     pub async fn expect_no_other(target: &Target, archive: &Archive) -> Result<(), Error> {
-        match Pairing::of(target).await?.is_some()
-            && Pairing::through(target, archive).await?.is_none()
-        {
-            true => Err(Error::PairedElsewhere(archive.place.to_string())),
-            false => Ok(()),
+        let Some(pairing) = Pairing::of(target).await? else { return Ok(()) };
+        if Pairing::through(target, archive).await?.is_some() {
+            return Ok(());
         }
+        // A place that has the series which the cluster keeps commits for may only have lost the site's file.
+        let spool = target.patience.persist(async || Ok(target.operator.spool().await?)).await?;
+        let is_kept = |it: &Series| it.tag().is_some_and(|tag| spool.cursors.contains_key(&tag));
+        if archive.all_series().await?.iter().any(is_kept) {
+            pairing.look_out(target, archive).await?;
+        }
+        Err(Error::PairedElsewhere(archive.place.to_string()))
     }
 
     /// For a cluster that writes or follows that series.

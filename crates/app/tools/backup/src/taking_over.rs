@@ -234,7 +234,7 @@ async fn draft_claim(
         series_after(archive, end.as_ref().map_or(position.through, |it| it.through)).await?;
     let reign = match end {
         // The backup answers a new key with a new series.
-        Err(error @ Error::Key { .. }) if later.iter().all(|it| it.end.is_none()) => {
+        Err(error) if !error.is_loss() && later.iter().all(|it| it.end.is_none()) => {
             return Err(error);
         }
         end => end.ok().map(|it| it.reign),
