@@ -1,6 +1,7 @@
 //! The time of day.
 
-use rustix::time::{ClockId, clock_gettime};
+use std::time::UNIX_EPOCH;
+
 use tidepool_types::timestamp_from_unix_micros;
 
 /// As a `timestamptz`.
@@ -9,8 +10,9 @@ pub fn now() -> i64 {
     if let Some(now) = simulated::now() {
         return now;
     }
-    let time = clock_gettime(ClockId::Realtime);
-    timestamp_from_unix_micros(time.tv_sec * 1_000_000 + time.tv_nsec / 1000)
+    // Through the C library, where a test can shift it.
+    let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+    timestamp_from_unix_micros(time.as_micros() as i64)
 }
 
 /// Rows hold `now()`, so the real time would decide how well a page compresses, and with it a simulated run's course.

@@ -72,6 +72,8 @@ fn no_time_goes_back_at_a_switchover() {
     let _node = shift_clock(&pair.sites[0], 0, "+4.5");
     let _tools = pair.tools();
     let mut teller = pair.sites[0].connect(0);
+    let is_ahead = format!("SELECT clock_timestamp() > '{}'::timestamptz + '4 s'", now());
+    assert_eq!(rows(&mut teller, &is_ahead), ["t"]);
     rows(&mut teller, "CREATE TABLE entries (at timestamptz)");
     let book = "INSERT INTO entries VALUES (clock_timestamp())";
     let booking = std::thread::spawn(move || while teller.batch_execute(book).is_ok() {});
