@@ -11,7 +11,6 @@
 - If a failed writer's last batch commits after its note was swept, some rolled-back intents stay. That would waste space, and change no answer.
   stopped leading before anyone else had that. The others needed its vote, and had shorter logs. The simulator's stand-in for Raft steps down too early there, but a crash at that moment may do the same to openraft.
 - A query whose parameters choose a partition that is rewritten after the query has begun to answer may get 40001.
-- `pg_xact_status` and LISTEN's first read may go ahead of a handed-over row's last holder, as NOTIFY did. The first did not show in 810 tries.
 - A driver that follows a commit with a query of its own in the same call may still get 57P03 in a drain. So may a drained idle connection that is later used for COMMIT PREPARED.
 - A cancelled read can outlast the simulator's rule `wait`: `--like 150` broke it in 8 of 60 runs of `e762a35b`, and in 7 before.
 - The test `unfinished_work` once failed on a very busy machine, and its message was not kept. A lost lease [does that](audits/verdicts.md#copies), and no other cause has shown.
@@ -42,7 +41,6 @@ After four of 24 busy nodes paused, payday was at 65 to 85% of its earlier rate 
 - A timeout of 1 s came after 2.0 s for a view with an IN list of 120,000 items, and after 2.7 s for a literal array of two million timestamps.
   A CHECK with such a list got 53200 at `--memory-mib 500`.
 - A duplicate INSERT does not wait for a holder of FOR UPDATE that has changed only other columns.
-- Under REPEATABLE READ, a foreign key's check passes after another unique column of the parent has changed. PostgreSQL gives 40001.
 - A failed INSERT of several rows leaves a larger gap in its sequence than in PostgreSQL.
 - On a node whose clock is 1 s behind, `pg_sleep_until(now() + '0.1 s')` slept 1.1 s once `now()` had been moved forward.
 - `ORDER BY id LIMIT 1 FOR UPDATE NOWAIT` refused a free row beside a shared increment of another.

@@ -618,6 +618,25 @@ impl LockTable {
         self.admit(operation, |_| true, outbox)
     }
 
+    /// For a lock that [`Want::outwaits_ended`]. It waits for one holder in its way, who says that it stays, or else goes. The newest is
+    /// the least likely to be committing.
+    pub fn admit_probe(&mut self, operation: Operation, outbox: &mut Outbox) -> Option<Operation> {
+        let blocker = self.blockers_of(&operation).last();
+        self.admit(operation, |it| blocker.is_none_or(|one| one == it.transaction), outbox)
+    }
+
+    /// The holders in the way of a lock, whose releases or installs will come.
+    pub fn blockers_of(&self, operation: &Operation) -> impl Iterator<Item = TransactionId> {
+        let Operation { transaction, action: Action::Lock { key, want, .. }, .. } = operation
+        else {
+            unreachable!("it is a lock")
+        };
+        self.locks.rows.get(key).into_iter().flat_map(|row| {
+            let granted = row.blockers(*transaction, want).filter(|it| row.is_granted(it));
+            granted.map(|it| it.transaction)
+        })
+    }
+
     /// The same for an [`Action::LockFirst`], which must not pass over a row whose insert or update
     /// has been acknowledged, or whose holder has ended. But it waits for no one who only takes rows, or a busy queue
     /// would stand still. The exception is a taker that may have learnt of their ends within its own transaction.

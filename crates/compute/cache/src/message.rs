@@ -667,7 +667,7 @@ pub enum Outcome {
     Dated(Timestamp),
     /// `Refused`, to a ranked reservation on a row that others pass along a chain.
     JoinChain,
-    /// A lazy increment has this place in its row's line (`bookings.rs`).
+    /// A lazy increment has this place in its row's line (`bookings.rs`). The row was last written at that time.
     Booked(Place, Timestamp),
 }
 

@@ -640,8 +640,8 @@ pub async fn lock_parent_rows(
         found.into_iter().cloned().zip(rows).filter(|(_, row)| view.newer_version(row).is_some());
     let (keys, rows): (Vec<_>, Vec<_>) = changed.unzip();
     let (newest, mut lost) = (transaction.latest_view().get_all(&keys).await?, Vec::new());
-    for ((at, mut row), entry) in keys.into_iter().zip(rows).zip(newest) {
-        let Some(mut entry) = entry else { continue };
+    for ((at, locked), entry) in keys.into_iter().zip(rows).zip(newest) {
+        let (Some(mut entry), mut row) = (entry, locked.clone()) else { continue };
         let [has_moved, mut is_deleted] = view.departures(&row).await?;
         if has_moved {
             let found = Box::pin(view.find_parent(&row)).await?;
@@ -654,6 +654,7 @@ pub async fn lock_parent_rows(
             || row_of(&at, row.tree, &entry)? != row
             || is_repeatable && view.was_seized(&row).await?
         {
+            view.expect_first_wait(&locked)?;
             lost.push(at);
         }
     }

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Change, Key, Row, TreeId, planted};
 use tidepool_txn::{
-    DefinitionsMark, EngineError, Isolation, Redefinition, Reliance, TableLock, TableLockMode,
-    Transaction, ViewAge,
+    EngineError, Isolation, Redefinition, Reliance, TableLock, TableLockMode, Transaction, ViewAge,
 };
 use tidepool_types::{Context, Result, SqlError, sql_error};
 
@@ -18,7 +17,8 @@ use crate::drawing::Attempt;
 use crate::quota::Quota;
 use crate::temporary::Temporary;
 use crate::{
-    Catalog, CatalogCache, Object, ObjectId, Table, garbage, sequence, stored, table_locks, weight,
+    Catalog, CatalogCache, Object, ObjectId, SearchPath, Table, garbage, sequence, stored,
+    table_locks, weight,
 };
 
 /// End each transaction through [`Self::commit`] or [`Self::rollback`], and mirror its savepoints
@@ -27,6 +27,7 @@ pub struct CatalogSession {
     pub(crate) cache: Rc<CatalogCache>,
     /// Who will hear of any error. `None` if they may see everything.
     listener: Cell<Option<ObjectId>>,
+    search_path: RefCell<SearchPath>,
     pub(crate) draft: RefCell<Draft>,
     /// For `currval`, with the most recently drawn last.
     pub(crate) drawn: RefCell<Vec<(ObjectId, i64)>>,
@@ -132,6 +133,10 @@ impl CatalogSession {
         self.listener.set(Some(role));
     }
 
+    pub fn set_search_path(&self, path: SearchPath) {
+        self.search_path.replace(path);
+    }
+
     /// Takes from an error the detail that quotes a row of `table`, unless the role may read that.
     /// Otherwise the right to update a table would be the right to read it.
     pub fn discreetly(&self, table: ObjectId, mut error: SqlError) -> SqlError {
@@ -150,6 +155,7 @@ impl CatalogSession {
             lent_row_keys: RefCell::default(),
             cache,
             listener: Default::default(),
+            search_path: Default::default(),
             draft,
             drawn,
             attempt,
@@ -247,15 +253,17 @@ impl CatalogSession {
         }
     }
 
-    pub fn mark_definitions(&self) -> DefinitionsMark {
-        self.cache.look(|it| DefinitionsMark { edition: it.edition(), stamp: it.stamp() })
-    }
-
     /// See [`tidepool_txn::Definitions::still_hold`].
-    pub async fn keeps_definitions_of(&self, mark: DefinitionsMark) -> Result<bool> {
+    pub async fn keeps_definitions_of(
+        &self,
+        then: &Catalog,
+        entered: &[TableLock],
+    ) -> Result<bool> {
         let now = self.cache.current().await?;
         // The committed catalog does not hear what its overlays are asked.
-        Ok(now.edition() == mark.edition || now.stamp() == mark.stamp && !self.has_overlay())
+        Ok(now.edition() == then.edition()
+            || now.stamp() == then.stamp() && !self.has_overlay()
+            || !now.concerns_users_of(then, &self.search_path.borrow(), entered))
     }
 
     #[cold]
@@ -395,9 +403,14 @@ impl CatalogSession {
         drafted.chain(temporary.objects.values()).map(Object::size_bytes).sum()
     }
 
-    /// Whether the transaction has any DDL to commit.
+    /// Whether the transaction's statements have left any DDL to commit.
+    pub fn has_draft(&self) -> bool {
+        !self.draft.borrow().is_empty()
+    }
+
+    /// Whether its commit may have any, as ON COMMIT DELETE ROWS is.
     pub fn has_changes(&self) -> bool {
-        !self.draft.borrow().is_empty() || !self.temporary.borrow().objects.is_empty()
+        self.has_draft() || !self.temporary.borrow().objects.is_empty()
     }
 
     /// Whether [`Self::rollback`] would change nothing, and the commit has no work of its own.

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidepool_txn::{ChangedTopic, Redefinition, Reliance};
+use tidepool_txn::{ChangedTopic, Redefinition, Reliance, TableLock};
 use tidepool_types::{Result, SqlError, SqlState, Type};
 
 use crate::definitions::{Changes, Definitions, Kind, Topic, topics};
 use crate::stamp::{Stamp, unused_number};
 use crate::{
     Composite, Database, DefinedCollation, Domain, Enum, Extension, ForeignKey, Function, Object,
-    ObjectId, Privileges, Publication, Range, Role, Schema, Sequence, Table, View, VirtualTable,
+    ObjectId, Privileges, Publication, Range, Role, Schema, SearchPath, Sequence, Table, View,
+    VirtualTable,
 };
 
 /// Whatever has a name among a schema's tables.
@@ -147,6 +148,38 @@ impl Catalog {
     pub(crate) fn ids_unlike(&self, other: &Definitions) -> impl Iterator<Item = ObjectId> {
         let differing = self.definitions.unlike(other).chain(other.unlike(&self.definitions));
         BTreeSet::from_iter(differing.map(Object::id)).into_iter()
+    }
+
+    /// Whether it differs from an earlier one in anything that a transaction may have used. Only tables have locks by which to tell.
+    /// A new object may be one that it has missed, if that is on its search path or beside one of its tables.
+    pub(crate) fn concerns_users_of(
+        &self,
+        then: &Catalog,
+        path: &SearchPath,
+        entered: &[TableLock],
+    ) -> bool {
+        let uses = |table: ObjectId| entered.contains(&table.table_lock());
+        let (old, new) = (&then.definitions, &self.definitions);
+        let is_used = |table: &Table| {
+            uses(table.id) || table.partition.as_ref().is_some_and(|it| uses(it.parent))
+        };
+        let mut schemas = self.schemas_to_search(path, None);
+        let tables = entered.iter().filter_map(|it| old.get(ObjectId(it.id as u32)));
+        schemas.extend(tables.filter(|it| uses(it.id())).filter_map(Object::schema));
+        let is_in_sight = |it: &Object| it.schema().is_none_or(|id| schemas.contains(&id));
+        self.ids_unlike(old).any(|id| match (old.get(id), new.get(id)) {
+            (Some(Object::Table(old)), Some(Object::Table(new))) => {
+                is_used(old)
+                    || is_used(new)
+                    || (&old.name, old.schema, &old.listings)
+                        != (&new.name, new.schema, &new.listings)
+            }
+            (Some(Object::Table(old)), None) => is_used(old),
+            (None, Some(Object::Schema(_))) => false,
+            (None, Some(Object::Table(new))) if is_used(new) => true,
+            (None, new) => new.is_some_and(is_in_sight),
+            (Some(_), _) => true,
+        })
     }
 
     /// What a commit of these changes does to the answers of every thread's catalog.

@@ -47,6 +47,6 @@ impl HeldSlot {
             }
         }
         self.update(|slot| (slot.confirmed, slot.is_ready) = (start, true)).await?;
-        self.read().await.map(|_| start)
+        Ok(start)
     }
 }

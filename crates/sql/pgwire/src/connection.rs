@@ -414,7 +414,11 @@ impl<'a> Connection<'a> {
         if is_dismissed {
             return Err(Some(Box::pin(self.session.refusal_in_advance(SHUTTING_DOWN)).await));
         }
-        self.session.note_arrival();
+        // A request that was cancelled in the queue has yet to come to the statement that must fail.
+        match self.lacks_turn && !self.is_ready {
+            true => self.session.note_input(),
+            false => self.session.note_arrival(),
+        }
         Ok(())
     }
 

@@ -252,11 +252,12 @@ fn would_block_as_pending<T>(result: io::Result<T>) -> Poll<io::Result<T>> {
 /// The memory that a node's connections may take between them for long messages.
 pub struct InputBudget {
     spare_bytes: AtomicUsize,
+    all_bytes: usize,
 }
 
 impl InputBudget {
     pub fn new(bytes: usize) -> Arc<InputBudget> {
-        Arc::new(InputBudget { spare_bytes: bytes.into() })
+        Arc::new(InputBudget { spare_bytes: bytes.into(), all_bytes: bytes })
     }
 
     /// Waiting for room could leave every connection with half a message, so it fails at once.
@@ -347,8 +348,7 @@ impl Input {
         let size = self.buffer.len();
         let kept = if self.was_full { Self::STREAMING_BUFFER_BYTES } else { KEPT_BUFFER_BYTES };
         if self.filled == size || (self.was_full && size < Self::STREAMING_BUFFER_BYTES) {
-            self.budget.take(Self::charge_for(size * 2) - Self::charge_for(size))?;
-            self.buffer.resize(size * 2, 0);
+            self.grow()?;
         } else if self.filled == 0 && size > kept {
             self.budget.give_back(Self::charge_for(size));
             self.buffer = vec![0; KEPT_BUFFER_BYTES];
@@ -356,8 +356,19 @@ impl Input {
         Ok(())
     }
 
-    pub fn has_room(&self) -> bool {
-        self.filled < self.buffer.len()
+    fn grow(&mut self) -> Result<(), SqlError> {
+        let size = self.buffer.len();
+        self.budget.take(Self::charge_for(size * 2) - Self::charge_for(size))?;
+        self.buffer.resize(size * 2, 0);
+        Ok(())
+    }
+
+    /// For reading what is not needed yet. A full buffer grows up to `most_bytes`, but leaves half of the budget to those who run.
+    pub fn finds_room(&mut self, most_bytes: usize) -> bool {
+        let (size, InputBudget { spare_bytes, all_bytes }) = (self.buffer.len(), &*self.budget);
+        let is_affordable =
+            || spare_bytes.load(Relaxed) >= all_bytes / 2 + size || Self::charge_for(size * 2) == 0;
+        self.filled < size || size < most_bytes && is_affordable() && self.grow().is_ok()
     }
 
     pub fn poll_fill(

@@ -15,6 +15,8 @@ use crate::socket::{Input, Socket};
 
 /// A client that hangs up sooner after its request never meant to wait for the answer, and so has not given up on it.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(50);
+/// More than a kernel takes from a client at once. One with a longer request is still sending when it gives up, so the rest never comes.
+const MOST_READ_AHEAD_BYTES: usize = 8 << 20;
 const TERMINATE: &[u8] = b"X\0\0\0\x04";
 
 /// One connection's way past admission control.
@@ -51,7 +53,7 @@ pub(crate) enum EndOfWait {
     HangUp,
 }
 
-/// Reads on meanwhile, as far as `input` has room, since only that shows a hang-up.
+/// Reads on meanwhile, since a hang-up comes behind all that the client has sent.
 pub(crate) async fn wait_for_turn(
     turnstile: &dyn Turnstile,
     interrupt: &Interrupt,
@@ -60,7 +62,7 @@ pub(crate) async fn wait_for_turn(
 ) -> EndOfWait {
     let (mut last_request, mut is_open) = (Instant::now(), true);
     let end = poll_fn(|context| {
-        while is_open && input.has_room() {
+        while is_open && input.finds_room(MOST_READ_AHEAD_BYTES) {
             let known = input.unread().len();
             match input.poll_fill(socket, context) {
                 Poll::Pending => break,

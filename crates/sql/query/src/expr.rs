@@ -304,6 +304,12 @@ impl Expr {
         })
     }
 
+    pub fn reads_statement_time(&self) -> bool {
+        self.any(&mut |part| {
+            matches!(part, Expr::Apply(Operation::Function(it), _) if it.name == "statement_timestamp")
+        })
+    }
+
     /// Whether it quotes a date or an interval, which an earlier release took for immutable.
     pub fn follows_styles(&self) -> bool {
         self.any(&mut |part| {

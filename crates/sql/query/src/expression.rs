@@ -337,6 +337,10 @@ impl Expression {
         self.reads_clock
     }
 
+    pub fn reads_statement_time(&self) -> bool {
+        self.expr.reads_statement_time() || self.plan().is_some_and(Plan::reads_statement_time)
+    }
+
     /// Whether it reads no input, and all that it calls is IMMUTABLE.
     pub fn is_constant(&self) -> bool {
         self.expr.volatility() == Volatility::Immutable

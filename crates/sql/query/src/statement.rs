@@ -329,6 +329,12 @@ impl Plan {
         Ok(())
     }
 
+    pub fn reads_statement_time(&self) -> bool {
+        let is_argument =
+            self.calls.iter().flat_map(|it| &it.1).any(Expression::reads_statement_time);
+        is_argument || self.program.has_expr(Expr::reads_statement_time)
+    }
+
     /// Whether it would mean the same with a literal in place of each parameter.
     pub fn suits_literals(&self) -> bool {
         !self.needs.reuses_inferred_type && !self.needs.has_volatile_key
@@ -428,7 +434,7 @@ fn sources_of(program: &Program) -> Vec<Source> {
     });
     let may_not_read = is_lookup && scans == 1 || program.guarded.is_some();
     let reads_rows = program.takes_snapshot_first || program.reads_without_locking && !may_not_read;
-    let clock = program.reads_clock().then_some(Source::Clock);
+    let clock = program.has_expr(Expr::reads_clock).then_some(Source::Clock);
     reads_rows.then_some(Source::Rows).into_iter().chain(clock).collect()
 }
 

@@ -210,9 +210,10 @@ impl AdvisoryLocks {
 
     /// For calls of one function that are about to be made in this order.
     pub async fn lock_ahead(&self, transaction: &Transaction, calls: Vec<Call>) -> Result<()> {
-        let own = calls.into_iter().take_while(|call| !self.needs_holder(call));
-        let turns = Vec::from_iter(own.map(|call| vec![(call.key, call.mode)]));
-        Ok(transaction.lock_in_turn(&turns).await.map(drop)?)
+        let Some(mode) = calls.first().map(|call| call.mode) else { return Ok(()) };
+        let own =
+            calls.into_iter().take_while(|call| call.mode == mode && !self.needs_holder(call));
+        Ok(transaction.lock_leading(&Vec::from_iter(own.map(|call| call.key)), mode).await?)
     }
 
     /// Returns whether it has the lock, which it always has if it may wait.

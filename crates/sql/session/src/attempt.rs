@@ -156,7 +156,10 @@ impl Attempt {
             Some(EngineError::Deadlock) => {
                 !self.is_midway() && self.hidden_aborts < MAX_RECOVERIES && !block.has_writer
             }
-            Some(EngineError::TreeDropped) => self.hidden_aborts < MAX_CHASES,
+            Some(EngineError::TreeDropped) => {
+                self.hidden_aborts < MAX_CHASES
+                    && !transaction.is_some_and(Transaction::would_read_past_wait)
+            }
             _ => false,
         }
     }

@@ -69,6 +69,7 @@ impl Binder {
         self.scope =
             Scope { id, role, path, accepts_policies, has_standard_intervals, confinement };
         self.catalog.set_listener(role);
+        self.catalog.set_search_path(self.scope.path.clone());
         Some(Rc::new(Names { catalog: self.catalog.clone(), scope: self.scope.clone() }))
     }
 

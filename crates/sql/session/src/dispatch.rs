@@ -26,6 +26,7 @@ impl Session {
         }
         match (&prepared.action, &prepared.parsed.node) {
             (Action::Query(plan), _) => {
+                let earlier_waits = self.transaction().earlier_waits();
                 let rows = match (&prepared.columns, plan.calls()) {
                     (None, _) => tidepool_base::await_apart!(plan.run(self, arguments))?,
                     (Some(_), []) if matches!(sink, Sink::Discard) => {
@@ -59,6 +60,7 @@ impl Session {
                         1
                     }
                 };
+                self.transaction().end_waits_after(earlier_waits);
                 Ok(outcome_of(plan, rows))
             }
             (_, Some(NodeEnum::TransactionStmt(statement))) if caller == Caller::Client => {

@@ -7,9 +7,11 @@ use std::pin::{Pin, pin};
 use std::rc::{Rc, Weak};
 
 use tidepool_base::{mark, planted};
-use tidepool_catalog::CatalogSession;
+use tidepool_catalog::{Catalog, CatalogSession};
+use tidepool_query::{Host, Plan};
 use tidepool_txn::{
-    Definitions, DefinitionsMark, EngineError, Gate, Reliance, Source, Transaction, Verified,
+    Definitions, DefinitionsMark, EngineError, Gate, Reliance, Source, TableLock, Transaction,
+    Verified,
 };
 use tidepool_types::{Result, SqlError};
 
@@ -41,14 +43,18 @@ impl Definitions for SessionDefinitions {
     }
 
     fn mark(&self) -> DefinitionsMark {
-        self.0.upgrade().map(|it| it.mark_definitions()).unwrap_or_default()
+        self.0.upgrade().expect("its session is running").cache().last_seen()
     }
 
-    fn still_hold(&self, mark: DefinitionsMark) -> Pin<Box<dyn Future<Output = bool>>> {
-        let catalog = self.0.upgrade();
+    fn still_hold(
+        &self,
+        mark: DefinitionsMark,
+        entered: Vec<TableLock>,
+    ) -> Pin<Box<dyn Future<Output = bool>>> {
+        let (catalog, then) = (self.0.upgrade(), mark.downcast::<Catalog>());
         Box::pin(async move {
-            let Some(catalog) = catalog else { return false };
-            catalog.keeps_definitions_of(mark).await.unwrap_or(false)
+            let (Some(catalog), Ok(then)) = (catalog, then) else { return false };
+            catalog.keeps_definitions_of(&then, &entered).await.unwrap_or(false)
         })
     }
 }
@@ -122,6 +128,28 @@ impl Session {
         Ok(())
     }
 
+    #[inline]
+    pub(crate) async fn await_earlier_statements(&mut self, plan: Option<&Plan>) -> Result<()> {
+        let Some(plan) = plan else { return Ok(()) };
+        self.delay_statement_time(|| plan.reads_statement_time()).await?;
+        plan.await_earlier_statements(self.transaction()).await
+    }
+
+    /// Comes before a plan or an expression. If that reads the time at which its statement began, and the statement is ahead of a
+    /// lock, it begins when it has the lock. A second run would do that too, but not every session can have one.
+    #[inline]
+    pub(crate) async fn delay_statement_time(
+        &mut self,
+        is_read: impl FnOnce() -> bool,
+    ) -> Result<()> {
+        if self.transaction().is_statement_early() && is_read() {
+            Box::pin(self.transaction().observe(Source::Anything)).await?;
+            self.context.statement_time = self.start_time(crate::clock::now());
+            self.transaction().start_statement();
+        }
+        Ok(())
+    }
+
     /// The way out, within a statement: see [`Transaction::make_final`].
     pub(crate) async fn make_final(&mut self) -> Result<Verified> {
         let verified = self.gate.make_final(self.transaction.as_ref()).await?;
@@ -156,12 +184,14 @@ impl Session {
 
     /// Deals with the error of any other method.
     pub async fn fail(&mut self, error: SqlError) -> Failure {
-        let error = match self.transaction.as_ref().filter(|_| error.engine.is_none()) {
-            Some(transaction) => {
-                let mut turns = Box::pin(transaction.take_turns_for_error());
-                self.alarm.watch(turns.as_mut()).await.map_or_else(SqlError::from, |()| error)
+        let lacks_turns = self.transaction.as_ref().is_some_and(Transaction::lacks_turns);
+        let error = match lacks_turns && error.engine.is_none() {
+            true => {
+                let confirmed =
+                    self.alarm.watch(Box::pin(self.confirm_early(&error)).as_mut()).await;
+                confirmed.err().unwrap_or(error)
             }
-            None => error,
+            false => error,
         };
         let is_last_word = error.engine.is_none() && self.subtransactions.is_empty();
         let error = match is_last_word {
@@ -197,6 +227,19 @@ impl Session {
         self.enter_failure().await;
         self.alarm.interrupt.clear();
         self.failure_of_request(error)
+    }
+
+    /// For an error from before the transaction's turns. Fails unless it would have come after them too.
+    async fn confirm_early(&self, error: &SqlError) -> Result<()> {
+        let (cache, state) = (self.catalog.cache(), error.state.as_str());
+        let stamp = cache.last_seen().stamp();
+        self.transaction().take_turns_for_error().await?;
+        // A name that it has missed may be in any schema.
+        let is_about_a_name = state.starts_with("42") || state.starts_with("3F");
+        match is_about_a_name && cache.current().await?.stamp() != stamp {
+            true => Err(EngineError::LostTurn.into()),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn wants_rerun(&self, error: &SqlError) -> bool {

@@ -299,7 +299,7 @@ impl Session {
     pub(crate) async fn enter_prepared(&mut self, prepared: &mut Rc<Prepared>) -> Result<()> {
         if prepared.parsed.needs_binding() {
             self.begin_query(&prepared.parsed).await?;
-            prepared.await_earlier_statements(self.transaction()).await?;
+            self.await_earlier_statements(prepared.plan()).await?;
             while !self
                 .binder
                 .enter(self.transaction(), prepared.basis, prepared.table_locks())

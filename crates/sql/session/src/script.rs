@@ -220,7 +220,7 @@ impl Session {
         self.begin_query(&statement.parsed).await?;
         loop {
             let prepared = self.binder.prepare(statement, types, reading).await?;
-            prepared.await_earlier_statements(self.transaction()).await?;
+            self.await_earlier_statements(prepared.plan()).await?;
             if self.binder.enter(self.transaction(), prepared.basis, prepared.table_locks()).await?
             {
                 return Ok(prepared);

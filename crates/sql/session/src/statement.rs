@@ -13,7 +13,7 @@ use tidepool_catalog::Function;
 use tidepool_query::ast::{DiscardMode, ObjectType, TransactionStmtKind};
 use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan, Reading};
 use tidepool_txn::panics::contain;
-use tidepool_txn::{Interrupt, TableLock, Transaction};
+use tidepool_txn::{Interrupt, TableLock};
 use tidepool_types::{RecordType, Result, SqlError, Type};
 use tokio::sync::Semaphore;
 
@@ -285,13 +285,6 @@ impl Prepared {
 
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
-    }
-
-    pub(crate) async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
-        match self.plan() {
-            Some(plan) => plan.await_earlier_statements(transaction).await,
-            None => Ok(()),
-        }
     }
 
     pub(crate) fn plan(&self) -> Option<&Plan> {

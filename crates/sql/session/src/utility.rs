@@ -182,7 +182,7 @@ impl Session {
             && !self.block.is_in_block()
             && outcome.is_ok()
             && is_concurrent
-            && !self.catalog.has_changes()
+            && !self.catalog.has_draft()
             && self.transaction().written_bytes() == 0
         {
             (self.transaction, self.block.has_queried) = (None, false);

@@ -96,3 +96,31 @@ fn a_debit_that_runs_again_is_not_refused_for_its_own_first_run() {
         assert_eq!(second.lines(), [left, "UPDATE 1"]);
     }
 }
+
+#[test]
+fn a_read_keeps_its_answer_though_ddl_comes_during_a_later_wait() {
+    let cluster = start("--nodes 1");
+    let [mut holder, mut other, mut waiter] = [(); 3].map(|()| connect(&cluster, 0));
+    let rates = "CREATE TABLE rates AS SELECT 1 AS rate;
+        CREATE FUNCTION rate() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE rates); END'";
+    run(&mut holder, &format!("{SCHEMA}; {rates}; INSERT INTO hot VALUES (3, 0)"));
+    let double = "UPDATE hot SET n = n + 1 WHERE id = 2; UPDATE hot SET n = 2 * n WHERE id = 1";
+    let rewrite = "BEGIN; ALTER TABLE rates ALTER rate TYPE bigint";
+    for (hold, later, may_fail) in [
+        (HOLD, format!("{double} RETURNING n; SELECT"), false),
+        (HOLD, format!("{double} OR id < 0"), false),
+        (rewrite, "UPDATE hot SET n = 2 * n + rate() WHERE id = 1".to_owned(), true),
+    ] {
+        run(&mut other, "UPDATE hot SET n = 0");
+        run(&mut holder, hold);
+        queue(&mut waiter, &format!("SELECT n FROM hot WHERE id = 3; {later}"), &mut other);
+        run(
+            &mut other,
+            "UPDATE hot SET n = 7 WHERE id = 3; DROP TABLE other; CREATE TABLE other ()",
+        );
+        run(&mut holder, "COMMIT");
+        let answers = waiter.lines();
+        assert_eq!(answers[0], "(0)", "{later}");
+        assert!(may_fail || !answers.concat().contains("ERROR"), "{later}: {answers:?}");
+    }
+}

@@ -67,3 +67,24 @@ fn a_crowd_with_an_old_version_leaves_together_and_those_that_still_match_go_on(
     run(&mut winner, "COMMIT");
     assert_eq!(value(&mut holder, "SELECT version FROM t"), "7");
 }
+
+#[test]
+fn one_that_has_left_with_the_crowd_is_not_judged_by_that_wait_later() {
+    const CLAIM: &str = "UPDATE t SET version = 1 WHERE id = 1 AND version = 0";
+    let (cluster, [mut holder, mut watcher]) = start();
+    run(&mut holder, "ALTER TABLE t ADD reference text UNIQUE");
+    run(&mut holder, &format!("BEGIN; {CLAIM}"));
+    let mut losers = [(); 5].map(|()| connect(&cluster, 1));
+    for loser in &mut losers {
+        run(loser, "BEGIN");
+        queue(loser, CLAIM, &mut watcher);
+    }
+    run(&mut holder, "COMMIT");
+    for (loser, id) in losers.iter_mut().zip(2..) {
+        assert_eq!(loser.lines(), ["UPDATE 0"]);
+        run(&mut holder, &format!("INSERT INTO t VALUES ({id}, 0, '{id}')"));
+        let update = format!("UPDATE t SET version = 1 WHERE reference = '{id}'");
+        assert_eq!(loser.query(&update).lines(), ["UPDATE 1"]);
+        run(loser, "COMMIT");
+    }
+}

@@ -106,13 +106,18 @@ fn nothing_stands_that_went_by_definitions_from_before_its_turn() {
     assert_eq!(pair.booker.query("COMMIT").lines(), ["ERROR 40001"]);
 
     pair.book();
-    let answer = pair.answer_after("INSERT INTO today VALUES (1)", "CREATE TABLE today (id int)");
+    let of_holder = "CREATE SCHEMA days CREATE TABLE today (id int)";
+    let answer = pair.answer_after("INSERT INTO days.today VALUES (1)", of_holder);
     assert_eq!(answer, ["ERROR 40001"]);
     run(&mut pair.booker, "ROLLBACK");
 
+    run(&mut pair.booker, "TABLE events");
     pair.book();
     run(&mut pair.booker, "INSERT INTO accounts VALUES (2, fee())");
-    run(&mut pair.holder, "CREATE TABLE unrelated (id int); COMMIT");
+    run(
+        &mut pair.holder,
+        "ALTER TABLE events ADD note text; CREATE SCHEMA other CREATE TABLE accounts (); COMMIT",
+    );
     assert_eq!(run(&mut pair.booker, "COMMIT"), ["COMMIT"]);
 }
 
@@ -139,4 +144,33 @@ fn a_draw_that_times_out_leaves_no_rank_behind() {
         run(&mut booker, "INSERT INTO failures DEFAULT VALUES");
     }
     assert_eq!(run(&mut booker, "COMMIT"), ["COMMIT"]);
+}
+
+#[test]
+fn the_time_of_a_statement_waits_for_its_turn_where_no_second_run_can() {
+    let mut pair = Pair::start();
+    let function = "CREATE FUNCTION began() RETURNS timestamptz LANGUAGE plpgsql
+        AS 'BEGIN RETURN statement_timestamp(); END'";
+    run(&mut pair.holder, function);
+    run(&mut pair.booker, "CREATE TEMP TABLE scratch (id int)");
+    for time in ["statement_timestamp()", "began()"] {
+        pair.book();
+        queue(&mut pair.booker, &format!("SELECT extract(epoch FROM {time})"), &mut pair.watcher);
+        let held = value(&mut pair.holder, "SELECT extract(epoch FROM clock_timestamp())");
+        run(&mut pair.holder, "COMMIT");
+        assert!(pair.booker.lines()[0] >= format!("({held})"));
+        assert_eq!(run(&mut pair.booker, "COMMIT"), ["COMMIT"]);
+    }
+}
+
+#[test]
+fn a_deadlock_through_an_advisory_lock_keeps_its_name() {
+    const ADVISORY: &str = "SELECT FROM pg_advisory_xact_lock(1)";
+    let Pair { mut holder, mut booker, mut watcher, _cluster } = Pair::start();
+    run(&mut holder, &format!("BEGIN; {MUTEX}"));
+    run(&mut booker, &format!("BEGIN; {ADVISORY}"));
+    run(&mut booker, MUTEX);
+    queue(&mut booker, "COMMIT", &mut watcher);
+    let answers = [holder.query(ADVISORY).lines(), booker.lines()].concat();
+    assert!(answers.contains(&"ERROR 40P01".to_owned()), "{answers:?}");
 }

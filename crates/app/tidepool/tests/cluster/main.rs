@@ -13,6 +13,7 @@ mod benchmarks;
 mod big_transactions;
 mod bulk_steps;
 mod chains;
+mod changed_parents;
 mod checks;
 mod clients;
 mod clock_order;

@@ -16,7 +16,7 @@ use std::ops::Range;
 use tidepool_base::{Increment, Moment, Shortcut, Timestamp, TransactionId, TreeId, mark, planted};
 use tidepool_cache::State as Standing;
 use tidepool_cache::{
-    Action, Awaits, Interest, Location, Locks, Outcome, Place, Ticket, Turn, Want,
+    Action, Awaits, Interest, Location, Locks, Outcome, Place, Probe, Ticket, Turn, Want,
 };
 use tidepool_protocol::{
     Awaited, Booking, Commit, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply,
@@ -342,6 +342,13 @@ impl Acquisition {
     pub fn is_giving_back(&self) -> bool {
         self.items.iter().any(|item| matches!(item.state, State::GivingBack))
             && !planted!(deadlock_through_slow_release)
+    }
+
+    /// Whether it may hold a lock that it will give back, since an earlier one is busy.
+    fn is_guessing(&self) -> bool {
+        let is_unsettled =
+            |it: &Item| matches!(it.state, State::Asked { waits: false } | State::GivingBack);
+        self.items.len() > 1 && self.items.iter().any(is_unsettled)
     }
 
     /// Takes up the claims whose waiver has been recalled.
@@ -795,6 +802,26 @@ impl Transaction {
                 unreachable!()
             };
             self.next_wave(shard, acquisition);
+        }
+        if !self.early_probes.is_empty() && (is_last || !self.is_guessing()) {
+            for probe in std::mem::take(&mut self.early_probes) {
+                self.handle_probe_of_end(shard, probe);
+            }
+        }
+    }
+
+    fn is_guessing(&self) -> bool {
+        matches!(&self.work, Work::Acquiring(it) if it.is_guessing())
+    }
+
+    /// For a client that is about to hear that a row is busy. A lock that is only a guess must not show.
+    pub fn handle_probe_of_end(&mut self, shard: &mut Services, probe: Probe) {
+        if self.is_guessing() {
+            mark!(probe_meets_a_guessed_lock);
+            self.early_probes.push(probe);
+        } else if !self.has_let_go() {
+            // Otherwise its releases are on their way, and an answer could overtake them.
+            self.handle_probe(shard, probe);
         }
     }
 

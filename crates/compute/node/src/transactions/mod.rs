@@ -37,7 +37,7 @@ pub(crate) mod two_phase;
 pub(crate) mod waiving;
 
 use tidepool_base::{Incarnation, Moment, RowBatch, Timestamp, TransactionId, planted};
-use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Ticket};
+use tidepool_cache::{Action, Answer, Location, Locks, Outcome, Probe, Ticket};
 use tidepool_protocol::{
     Cost, Draw, EngineError, Proviso, Reply, Request, RowKey, TableLock, WaitPolicy,
 };
@@ -148,6 +148,8 @@ pub struct Transaction {
     is_rank_heard: bool,
     /// It has been told [`Reply::Unranked`].
     was_sent_to_chain: bool,
+    /// Those that came while it was guessing at its locks.
+    early_probes: Vec<Probe>,
     drawn: Option<drawn_keys::DrawnValue>,
     phase: two_phase::Phase,
     parting: parting::Parting,
@@ -183,6 +185,7 @@ impl Transaction {
             ranking: Default::default(),
             is_rank_heard: false,
             was_sent_to_chain: false,
+            early_probes: Vec::new(),
             drawn: None,
             phase: Default::default(),
             parting: Default::default(),

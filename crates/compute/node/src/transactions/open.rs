@@ -323,11 +323,8 @@ impl Transactions {
     }
 
     pub fn handle_probe(&mut self, shard: &mut Services, probe: Probe) {
-        // Its releases are on their way, and an answer could overtake them.
-        if matches!(probe.sight, Sight::EndedBefore(..))
-            && self.get(probe.transaction.number).is_none_or(Transaction::has_let_go)
-        {
-            return;
+        if matches!(probe.sight, Sight::EndedBefore(..)) {
+            return self.with(probe.transaction.number, |it| it.handle_probe_of_end(shard, probe));
         }
         match self.get_mut(probe.transaction.number) {
             Some(transaction) => transaction.handle_probe(shard, probe),

@@ -21,6 +21,7 @@ impl Transaction {
             self.early_stamp.give_up();
         }
         self.drawn = None;
+        self.early_probes.clear();
         self.handover.enter_era(shard, self.id.number);
         if planted!(survivor_forgets_snapshots) {
             self.snapshots.release_taken();

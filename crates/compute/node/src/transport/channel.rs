@@ -2,7 +2,7 @@
 //! transport that may lose frames. So a broken connection costs a resend and not a recovery.
 //!
 //! ```text
-//! frame = from:u32 to:u32 number:u64 acknowledged:u64 time_of_day:i64 made:u64 echo:u64 flags:u8 (section* | stamps machine:u64)
+//! frame = from:u32 to:u32 number:u64 acknowledged:u64 time_of_day:i64 distant_time:i64 made:u64 echo:u64 flags:u8 (section* | stamps machine:u64)
 //! ```
 //!
 //! `guarantee.rs` says what `made` and `echo` are for. A long section is cut into several frames, so there is no limit to its length.
@@ -29,10 +29,10 @@ use tidepool_membership::PeerReport;
 use crate::transport::guarantee::Guarantee;
 use crate::transport::stopwatch::Stopwatch;
 
-pub const HEADER_BYTES: usize = 49;
+pub const HEADER_BYTES: usize = 57;
 const TIME_OF_DAY_AT: usize = 24;
-const MADE_AT: usize = 32;
-const ECHO_AT: usize = 40;
+const MADE_AT: usize = 40;
+const ECHO_AT: usize = 48;
 const IS_MISSING: u8 = 1;
 const IS_HURRIED: u8 = 2;
 /// Its last section goes on in the next frame.
@@ -82,8 +82,9 @@ pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
 }
 
 /// See `time_of_day.rs`.
-pub fn time_of_day_in(frame: &[u8]) -> Option<i64> {
-    frame.get(TIME_OF_DAY_AT..)?.try_get_i64_le().ok()
+pub fn time_of_day_in(frame: &[u8]) -> Option<[i64; 2]> {
+    let mut times = frame.get(TIME_OF_DAY_AT..MADE_AT)?;
+    Some([times.get_i64_le(), times.get_i64_le()])
 }
 
 impl Frame {
@@ -101,7 +102,7 @@ pub struct Channel {
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
     /// For the next frames' headers.
-    pub time_of_day: i64,
+    pub time_of_day: [i64; 2],
     is_urgent: bool,
 
     /// The frames after number `acknowledged`. The first `transmitted` of them are on their way.
@@ -194,7 +195,7 @@ impl Channel {
         writer.put_u32_le(self.peer.0);
         writer.put_u64_le(number);
         writer.put_u64_le(self.received);
-        writer.put_i64_le(self.time_of_day);
+        self.time_of_day.iter().for_each(|&time| writer.put_i64_le(time));
         writer.put_u64_le(now.as_nanos());
         writer.put_u64_le(self.guarantee.echo.as_nanos());
         let flag = |is_set, flag| if is_set { flag } else { 0 };

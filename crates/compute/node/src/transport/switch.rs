@@ -138,7 +138,7 @@ impl Switch {
             self.with_channel(peer, |channel| channel.resend(now));
         } else if !membership.is(to) {
         } else if let Some(peer) = membership.peer(from) {
-            self.time_of_day.hear(time_of_day_in(frame).unwrap_or_default());
+            self.time_of_day.hear_frame(time_of_day_in(frame).unwrap_or_default());
             // Posting under the channel's lock keeps the order, whichever threads read its links.
             self.with_channel(peer, |channel| {
                 channel.receive_echo(frame);
@@ -196,7 +196,7 @@ impl Switch {
         }
         if let Some(peer) = guarantor.and_then(|it| membership.peer(it)) {
             let mut channel = peer.channel.lock();
-            channel.time_of_day = self.time_of_day.latest();
+            channel.time_of_day = self.time_of_day.for_frame();
             ask(&mut channel);
             channel.transmit(now, &mut send);
         }
@@ -401,7 +401,7 @@ impl Switch {
 
     fn with_channel<T>(&self, peer: &Peer, call: impl FnOnce(&mut Channel) -> T) -> T {
         let mut channel = peer.channel.lock();
-        channel.time_of_day = self.time_of_day.latest();
+        channel.time_of_day = self.time_of_day.for_frame();
         let result = call(&mut channel);
         // Reading first spares the other threads' caches.
         let raise = |flag: &AtomicBool| _ = flag.load(SeqCst) || flag.swap(true, SeqCst);

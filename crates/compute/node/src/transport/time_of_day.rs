@@ -2,6 +2,7 @@
 //!
 //! Each frame carries the latest time that its node has given out or heard of, as with Lamport's clocks. A row goes
 //! from one holder to the next by frames, so the next one's node has heard of all that the last one read.
+//! A node in between may have a wrong clock, and can't know that. So it also passes on the latest time that it takes for wrong.
 //!
 //! If all nodes restart, the logs tell. **Invariant:** while the time of some commit is *recent*, so that a clock may yet
 //! be behind it, an entry with that time or a later one is in a log that a recovery reads (`wal/mod.rs`, `coordinator/rounds.rs`).
@@ -19,6 +20,9 @@ pub struct TimeOfDay {
     pub clock: Option<fn() -> i64>,
     /// In microseconds. Zero until SQL has read a time on some node.
     latest: AtomicI64,
+    /// The latest that it has heard of among those that are too far from this machine's clock, either way.
+    distant: AtomicI64,
+    distant_heard_at: AtomicI64,
 }
 
 impl TimeOfDay {
@@ -34,7 +38,29 @@ impl TimeOfDay {
         if reading < latest && latest <= self.limit() { latest } else { reading }
     }
 
-    pub(super) fn latest(&self) -> i64 {
+    pub(super) fn for_frame(&self) -> [i64; 2] {
+        [self.latest(), self.distant.load(SeqCst)]
+    }
+
+    /// Takes in another node's [`Self::for_frame`].
+    pub(super) fn hear_frame(&self, [latest, distant]: [i64; 2]) {
+        self.hear(latest);
+        if distant >= self.latest() {
+            self.hear(distant);
+        }
+        let Some(now) = self.clock.map(|read| read()) else { return };
+        let is_distant = |time: i64| time.abs_diff(now) > MAX_LEAD_MICROS as u64;
+        let known = self.distant.load(SeqCst);
+        if is_distant(latest) && latest > known {
+            self.distant_heard_at.store(now, SeqCst);
+            self.distant.fetch_max(latest, SeqCst);
+        } else if known > 0 && is_distant(self.distant_heard_at.load(SeqCst)) {
+            // If it was right, all clocks have passed it. If not, they must not come to heed it one day.
+            _ = self.distant.compare_exchange(known, 0, SeqCst, SeqCst);
+        }
+    }
+
+    fn latest(&self) -> i64 {
         self.latest.load(SeqCst)
     }
 
@@ -71,7 +97,7 @@ mod tests {
 
     #[test]
     fn a_clock_waits_for_one_that_is_a_little_ahead_but_not_for_a_wrong_one() {
-        let time = TimeOfDay { clock: Some(|| 100), latest: 0.into() };
+        let time = TimeOfDay { clock: Some(|| 100), ..TimeOfDay::default() };
         time.hear(500);
         assert_eq!([100, 600, 550].map(|reading| time.order(reading)), [501, 600, 600]);
         time.hear(2 * MAX_LEAD_MICROS);
@@ -79,8 +105,26 @@ mod tests {
     }
 
     #[test]
+    fn a_time_gets_through_a_node_whose_clock_is_wrong() {
+        const NOW: i64 = 100 * MAX_LEAD_MICROS;
+        let with_clock = |clock| TimeOfDay { clock: Some(clock), ..TimeOfDay::default() };
+        for wrong in [(|| 2 * NOW) as fn() -> i64, || NOW / 2] {
+            let [right, between, behind] = [|| NOW, wrong, || NOW - 1000].map(with_clock);
+            between.order(wrong());
+            right.order(NOW);
+            between.hear_frame(right.for_frame());
+            behind.hear_frame(between.for_frame());
+            assert_eq!(behind.order(NOW - 1000), NOW + 1);
+        }
+    }
+
+    #[test]
     fn a_reading_from_before_the_clock_was_corrected_is_forgotten() {
-        let time = TimeOfDay { clock: Some(|| 100), latest: (2 * MAX_LEAD_MICROS).into() };
+        let time = TimeOfDay {
+            clock: Some(|| 100),
+            latest: (2 * MAX_LEAD_MICROS).into(),
+            ..TimeOfDay::default()
+        };
         time.hear(500);
         assert_eq!(time.follow(100), 501);
     }

@@ -15,6 +15,7 @@ mod early_timestamps;
 mod evictions_in_a_row;
 mod fresh_rows;
 mod full_stores;
+mod guessed_locks;
 mod guesses;
 mod handed_rows;
 mod handover;

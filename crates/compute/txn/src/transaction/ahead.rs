@@ -8,7 +8,7 @@ use tidepool_base::{Change, KeyRange, TreeId, mark};
 use super::buffer::{Slot, Step};
 use super::locks::Grant;
 use super::{Result, Source, Transaction};
-use crate::{LockMode, Request, RowKey, WaitPolicy};
+use crate::{EngineError, LockMode, Request, RowKey, WaitPolicy};
 
 const MAX_BYTES_LOCKED_AHEAD: usize = 4 << 20;
 /// Each lock brings its row. So few are asked for at once, until it is known how wide a tree's rows are.
@@ -101,6 +101,26 @@ impl Transaction {
         mark!(later_turns_give_locks_back, served < turns.len());
         let later = lacking[served..].iter().flatten().map(|it| &it.0);
         self.unlock_all_but(&turns[..served], later).await.map(|()| served)
+    }
+
+    /// Locks the first of these keys, and none after one that is busy. Each request takes all or none, so no one who tries a lock is
+    /// refused for one that is given back.
+    pub async fn lock_leading(&self, rows: &[RowKey], mode: LockMode) -> Result<()> {
+        if self.state().attempt.staging.is_staged() {
+            return Ok(());
+        }
+        self.observe(Source::Rows).await?;
+        let (mut rest, mut count) = (rows, rows.len());
+        while count > 1 {
+            let positions = self.slots_to_lock(&rest[..count], mode)?;
+            match self.lock_at_once(&positions, mode, WaitPolicy::Fail).await {
+                Ok(Grant::All) => rest = &rest[count..],
+                Ok(_) | Err(EngineError::WouldWait) => count /= 2,
+                Err(error) => return Err(error),
+            }
+            count = count.min(rest.len());
+        }
+        Ok(())
     }
 
     /// Leaves each of `rows` with no more of a lock than these turns and its uses need.

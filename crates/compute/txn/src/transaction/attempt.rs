@@ -133,8 +133,9 @@ impl Transaction {
 
     /// Makes this the point to which [`Self::return_to_rerun_point`] goes.
     pub fn set_rerun_point(&self) {
-        let State { attempt, buffer, savepoints, .. } = &mut *self.state();
+        let State { attempt, buffer, savepoints, awaited, .. } = &mut *self.state();
         assert!(!attempt.is_unverified());
+        *awaited = Default::default();
         attempt.draws.forget_used();
         attempt.waits.start_afresh();
         attempt.midway = Some(Midway { step: buffer.now(), next_savepoint: savepoints.next() });

@@ -43,7 +43,11 @@ impl Transaction {
         if self.state().has_taken {
             Box::pin(self.own_up_to_taken_rows()).await;
         }
-        if let Err(error) = self.have_turns_to_commit().await {
+        let waiting = async {
+            self.drop_outdated_followers().await?;
+            self.have_turns_to_commit().await
+        };
+        if let Err(error) = waiting.await {
             return Box::pin(self.conclude(Err(error), true)).await;
         }
         let leaves_locks = self.state().leaves_locks();

@@ -11,9 +11,11 @@
 //! whoever asks for the engine. A separate transaction makes the attempt final. Where such a call can't wait, the
 //! attempt fails and runs again without premises. So a case that no one has thought of is slow, and not wrong.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use tidepool_base::{mark, planted};
 
@@ -23,7 +25,7 @@ use super::ranking::Ranking;
 use super::second_guess::Suspects;
 use super::settling::Sequel;
 use super::{Doubt, Result, Shared, State, Transaction};
-use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise};
+use crate::{EngineError, LONG_WAIT, Reliance, Reply, Request, SchemaPremise, TableLock};
 
 /// What SQL is about to learn from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,16 +89,17 @@ pub trait Definitions {
 
     fn mark(&self) -> DefinitionsMark;
 
-    /// Whether all that it has been asked since the mark would get the same answer now. Unlike a [`SchemaPremise`], this outlasts a recovery.
-    fn still_hold(&self, mark: DefinitionsMark) -> Pin<Box<dyn Future<Output = bool>>>;
+    /// Whether a transaction that has entered these table locks would find all that it can have used as it was at the mark.
+    /// Unlike a [`SchemaPremise`], this outlasts a recovery.
+    fn still_hold(
+        &self,
+        mark: DefinitionsMark,
+        entered: Vec<TableLock>,
+    ) -> Pin<Box<dyn Future<Output = bool>>>;
 }
 
-/// Only the catalog knows what these numbers mean.
-#[derive(Clone, Copy, Default)]
-pub struct DefinitionsMark {
-    pub edition: u64,
-    pub stamp: u64,
-}
+/// The catalog of some moment.
+pub type DefinitionsMark = Arc<dyn Any + Send + Sync>;
 
 impl Gate {
     pub fn new(definitions: impl Definitions + 'static) -> Gate {
@@ -164,6 +167,7 @@ impl Transaction {
     pub fn rely_on_definitions_until_commit(&self) {
         let state = &mut *self.state();
         self.rely_on_definitions(&mut state.attempt);
+        state.attempt.premises.is_schema_for_followers = false;
     }
 
     /// Verifies all premises, and makes no more in this attempt. SQL learns nothing by that.
@@ -248,6 +252,12 @@ impl Transaction {
         attempt.premises.set_statement_early(attempt.is_unverified() || turns.are_lacking());
     }
 
+    /// Whether [`Source::StatementTime`] would be too late.
+    #[inline]
+    pub fn is_statement_early(&self) -> bool {
+        self.state().attempt.premises.is_statement_early()
+    }
+
     fn is_in_attempt(&self) -> bool {
         let attempt = &self.state().attempt;
         attempt.is_speculating || attempt.gate.as_ref().is_some_and(|gate| gate.can_rerun())
@@ -276,6 +286,7 @@ impl Transaction {
                 state.turns.note_use_of_definitions();
                 if attempt.is_unverified() {
                     self.rely_on_definitions(&mut state.attempt);
+                    state.attempt.premises.is_schema_for_followers = false;
                 }
                 Prerequisite::None
             }
@@ -332,10 +343,28 @@ impl Transaction {
     pub(super) async fn leave_chains(&self) -> Result<()> {
         if self.state().attempt.premises.chain.is_involved() {
             Box::pin(self.request(Request::LeaveChains)).await?;
-            self.state().attempt.premises.chain = Default::default();
+            {
+                let premises = &mut self.state().attempt.premises;
+                premises.chain = Default::default();
+                if premises.is_schema_for_followers {
+                    premises.forget_schema();
+                }
+            }
             self.check_schema()?;
         }
         Ok(())
+    }
+
+    /// If DDL has come that concerns only its followers, they run again and it goes on. Its own second run would read anew.
+    #[inline]
+    pub(super) async fn drop_outdated_followers(&self) -> Result<()> {
+        let are_outdated = {
+            let premises = &self.state().attempt.premises;
+            premises.is_schema_for_followers
+                && premises.schema().is_some_and(|(it, _)| !self.0.engine.schema_holds(it))
+        };
+        mark!(leader_drops_outdated_followers, are_outdated);
+        if are_outdated { Box::pin(self.leave_chains()).await } else { Ok(()) }
     }
 
     /// Comes after each wait for what was taken for granted. PostgreSQL would have read the definitions only now.
@@ -372,8 +401,10 @@ impl Transaction {
             state.attempt.premises.set_keeps_locks(keeps_locks);
             return Err(*state.failure.get_or_insert(EngineError::DefinitionsChanged));
         }
-        if !state.attempt.premises.chain.has_forecast() && !state.attempt.is_unverified() {
-            state.attempt.premises.forget_schema();
+        match state.attempt.premises.chain.has_forecast() {
+            _ if state.attempt.is_unverified() => {}
+            true => state.attempt.premises.is_schema_for_followers = true,
+            false => state.attempt.premises.forget_schema(),
         }
         Ok(())
     }

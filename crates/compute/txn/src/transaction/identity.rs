@@ -5,12 +5,12 @@
 //!
 //! Usually the moment is its snapshot. One that waits without a snapshot is turned away when a deleter comes, and
 //! takes one then. Nothing bounds how late that is, so the reply says since when it has waited ([`Awaited`]). That
-//! stays with the transaction, and with its next run, until the key is locked. If a mark lies between then and the
+//! stays with the transaction, and with its next run, until the key is locked or the statement ends. If a mark lies between then and the
 //! snapshot, or the page can no longer tell, the statement fails with 40001.
 
 use tidepool_base::{Timestamp, TreeId};
 
-use super::{Locked, Result, Transaction, View};
+use super::{Locked, Result, State, Transaction, View};
 use crate::{Awaited, EngineError, LockMode, LockedRow, Reply, Request, RowKey, WaitPolicy};
 
 fn marks_of(row: &RowKey) -> [RowKey; 2] {
@@ -28,7 +28,12 @@ pub(super) struct AwaitedRows {
     all: Vec<Awaited>,
     /// The waits of which this run has asked whether their row has emigrated. Later statements have not waited for those.
     asked: Vec<(RowKey, Timestamp)>,
+    /// Those of statements that have ended. Only a second run of those has waited for them.
+    past: Vec<Awaited>,
 }
+
+/// The waits that a transaction had as a statement began.
+pub struct EarlierWaits(Box<[Awaited]>);
 
 impl AwaitedRows {
     fn in_tree(&self, tree: TreeId) -> impl Iterator<Item = &Awaited> + Clone {
@@ -81,6 +86,7 @@ impl AwaitedRows {
     /// For a second run.
     pub fn ask_again(&mut self) {
         self.asked.clear();
+        self.all.append(&mut self.past);
     }
 
     /// Forgets the waits for this row, and returns the earliest.
@@ -123,12 +129,29 @@ impl Transaction {
 
     /// What a run that has failed must hand on to the next, by [`Self::set_awaited`].
     pub fn take_awaited(&self) -> Vec<Awaited> {
-        std::mem::take(&mut self.state().awaited).all
+        let AwaitedRows { all, past, .. } = std::mem::take(&mut self.state().awaited);
+        [all, past].concat()
+    }
+
+    #[inline]
+    pub fn earlier_waits(&self) -> EarlierWaits {
+        EarlierWaits(self.state().awaited.all[..].into())
+    }
+
+    /// For a statement that has ended. It need not have locked the rows that it has waited for, since they may no longer match.
+    #[inline]
+    pub fn end_waits_after(&self, EarlierWaits(earlier): EarlierWaits) {
+        let State { awaited: AwaitedRows { all, past, .. }, attempt, .. } = &mut *self.state();
+        attempt.waits.note_end_of_statement();
+        if !all.is_empty() {
+            let may_run_again = attempt.gate.as_ref().is_some_and(|gate| gate.can_rerun());
+            past.extend(all.extract_if(.., |it| !earlier.contains(it)).filter(|_| may_run_again));
+        }
     }
 
     pub async fn set_awaited(&self, awaited: Vec<Awaited>) -> Result<()> {
         let Some(since) = awaited.iter().map(|it| it.since).min() else { return Ok(()) };
-        self.state().awaited = AwaitedRows { all: awaited, asked: Vec::new() };
+        self.state().awaited = AwaitedRows { all: awaited, ..AwaitedRows::default() };
         self.request(Request::KeepMarks(since)).await.map(drop)
     }
 
@@ -261,7 +284,7 @@ impl View {
             locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Skip).await?;
         }
         if locked.is_none() {
-            self.snapshot().await?;
+            self.take_snapshot_to_await(row).await?;
             locked = self.lock(row, LockMode::KeyShare, WaitPolicy::Wait).await?;
         }
         let Some(Locked { row: Some(_), changed, .. }) = locked else {
@@ -271,11 +294,25 @@ impl View {
             return Ok(false);
         };
         if changed && self.has_lost(row).await? {
-            return Ok(false);
+            return self.expect_first_wait(row).map(|()| false);
         }
         let buffer = &mut transaction.state().buffer;
         buffer.slot(buffer.position(row).expect("it is locked")).is_known_present = true;
         Ok(true)
+    }
+
+    async fn take_snapshot_to_await(&self, parent: &RowKey) -> Result<()> {
+        self.own_state().first_awaited.get_or_insert_with(|| parent.clone().into());
+        self.snapshot().await.map(drop)
+    }
+
+    /// For a parent whose key another row has taken since the snapshot. That is a violation only if the check has waited for it.
+    /// It may as well have happened during the wait for an earlier parent, and then the new row would do.
+    pub fn expect_first_wait(&self, parent: &RowKey) -> Result<()> {
+        match self.own_state().first_awaited.as_deref() == Some(parent) {
+            true => Ok(()),
+            false => Err(EngineError::ConcurrentUpdate),
+        }
     }
 
     /// Whether the snapshot's row at this locked key has left it, and has not come back.
@@ -292,26 +329,24 @@ impl View {
     /// Takes the locks of many calls of [`Self::require`] at once. Says whether it may have waited, before which
     /// it takes the snapshot.
     pub async fn require_ahead(&self, rows: &[RowKey]) -> Result<bool> {
-        if self.share_keys_while_free(rows).await? {
-            return Ok(false);
-        }
-        self.snapshot().await?;
+        let Some(busy) = self.share_keys_while_free(rows).await? else { return Ok(false) };
+        self.take_snapshot_to_await(&rows[busy]).await?;
         self.clear_doubts(rows).await?;
         self.transaction().lock_ahead(rows, LockMode::KeyShare).await.map(|()| true)
     }
 
-    /// Takes key shares ahead, up to the first that it would have to wait for. Says whether there was none.
-    async fn share_keys_while_free(&self, rows: &[RowKey]) -> Result<bool> {
+    /// Takes key shares ahead, up to the first that it would have to wait for. Returns its place.
+    async fn share_keys_while_free(&self, rows: &[RowKey]) -> Result<Option<usize>> {
         let transaction = self.transaction();
         let were_free: Vec<bool> =
             rows.iter().map(|row| !transaction.has_touched_key(row)).collect();
         transaction.lock_free(rows, LockMode::KeyShare).await?;
         let Some(busy) = rows.iter().position(|row| transaction.lock_held(row).is_none()) else {
-            return Ok(true);
+            return Ok(None);
         };
         // It must not hold a later lock while it waits for an earlier one.
         let later = rows.iter().zip(were_free).skip(busy).filter(|(_, was_free)| *was_free);
         transaction.unlock_all_unused(&Vec::from_iter(later.map(|(row, _)| row.clone()))).await?;
-        Ok(false)
+        Ok(Some(busy))
     }
 }

@@ -62,6 +62,7 @@ pub use foresight::{Foresight, Reading, Turn};
 pub use gate::{Definitions, DefinitionsMark, Gate, Source, Verified};
 pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
+pub use identity::EarlierWaits;
 use increments::Escrow;
 pub use increments::Increments;
 pub use interrupt::Interrupt;

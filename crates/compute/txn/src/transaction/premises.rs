@@ -23,6 +23,8 @@ pub(super) struct Premises {
     pub ranking: Ranking,
     pub findings: Findings,
     schema: Option<(SchemaPremise, Instant)>,
+    /// That one is only for those who take its forecasts. Its own statements have had their locks.
+    pub is_schema_for_followers: bool,
     keeps_locks: bool,
     is_statement_early: bool,
     /// The first of the looks in a row that have found it unverified.
@@ -98,7 +100,7 @@ impl Premises {
     }
 
     pub fn forget_schema(&mut self) {
-        self.schema = None;
+        (self.schema, self.is_schema_for_followers) = (None, false);
     }
 
     /// Whether one has failed after a wait, so that the next run inherits its locks.

@@ -7,6 +7,9 @@ use super::buffer::Slot;
 use super::{Isolation, Locked, Result, Transaction, View};
 use crate::{EngineError, LockMode, LockedRow, Pick, Premise, Reply, Request, RowKey, WaitPolicy};
 
+/// A key that is free at each probe, and taken again before the lock arrives, is busy enough.
+const MOST_LOST_RACES: usize = 32;
+
 /// Has `ask` make a [`Request::Lock`] of the rows, or one of each if they are too wide for that. It `keep`s a part of each answer.
 pub async fn lock_at_any_width<T, E>(
     rows: Vec<RowKey>,
@@ -51,21 +54,20 @@ impl Transaction {
 
 impl View {
     /// [`Self::lock`], where the client will learn that the key was busy. A transaction's locks end together, so one
-    /// whose release is only on its way does not count.
+    /// whose release is only on its way does not count. Nor does one that was taken on a guess, behind another that is busy.
     pub async fn lock_for_client(
         &self,
         row: &RowKey,
         mode: LockMode,
         wait: WaitPolicy,
     ) -> Result<Option<Locked>> {
-        match self.lock(row, mode, wait).await {
-            Ok(None) | Err(EngineError::WouldWait) => {}
-            outcome => return outcome,
-        }
-        if Box::pin(self.probe(vec![row.clone()], mode)).await?[0].is_some() {
-            match Box::pin(self.lock(row, mode, wait)).await {
+        for _ in 0..MOST_LOST_RACES {
+            match self.lock(row, mode, wait).await {
                 Ok(None) | Err(EngineError::WouldWait) => {}
                 outcome => return outcome,
+            }
+            if Box::pin(self.probe(vec![row.clone()], mode)).await?[0].is_none() {
+                break;
             }
         }
         // The holder has a later version. That of the snapshot is free, and can't be had.

@@ -183,7 +183,7 @@ impl Transaction {
         reply.map_err(|error| match error {
             EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
             // Locks in the order of its statements might have made no cycle.
-            EngineError::Deadlock if self.state().may_be_in_lazy_cycle() => {
+            EngineError::Deadlock if self.may_be_in_lazy_cycle() => {
                 self.state().turns.note_deadlock();
                 EngineError::ConcurrentUpdate
             }

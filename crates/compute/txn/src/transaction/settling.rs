@@ -155,6 +155,7 @@ impl Transaction {
             let State { attempt, buffer, .. } = &mut *self.state();
             attempt.premises.forget_settled(buffer);
         }
+        self.drop_outdated_followers().await?;
         let had_premise = self.state().attempt.premises.schema().is_some();
         self.check_schema()?;
         // Others may have taken its forecast before it heard of the grant, and gone on with older definitions than it will.

@@ -281,10 +281,6 @@ impl State {
         self.escrow.is_lazy() && attempt.midway.is_some() && attempt.premises.has_increments()
     }
 
-    pub(super) fn may_be_in_lazy_cycle(&self) -> bool {
-        self.turns.has_ever_booked || self.escrow.is_lazy() && !self.buffer.slots().is_empty()
-    }
-
     /// For an attempt that fails because it can't wait for its locks.
     pub(super) fn note_missed_turns(&mut self) {
         self.turns.are_overdue = true;
@@ -315,11 +311,12 @@ impl Transaction {
 
     /// For an error that its client is about to hear of. That may have come of definitions which a holder of its rows changes.
     pub async fn take_turns_for_error(&self) -> Result<()> {
-        if self.failure().is_some() || !self.state().turns.are_lacking() {
-            return Ok(());
-        }
         self.state().turns.note_use_of_definitions();
-        self.take_turns(&[]).await
+        self.have_turns().await
+    }
+
+    pub fn lacks_turns(&self) -> bool {
+        self.failure().is_none() && self.state().turns.are_lacking()
     }
 
     /// Gets all its rows to itself. Those of them that are among `read` are locked and fetched.
@@ -389,6 +386,16 @@ impl Transaction {
             true => Ok(None),
             false => self.request(Request::Lock { rows, mode, wait }).await.map(Some),
         }
+    }
+
+    /// For the victim of a deadlock. An advisory lock is never taken ahead of a turn, so a cycle through one is the program's own.
+    pub(super) fn may_be_in_lazy_cycle(&self) -> bool {
+        let is_lazy = {
+            let state = self.state();
+            state.turns.has_ever_booked
+                || state.escrow.is_lazy() && !state.buffer.slots().is_empty()
+        };
+        is_lazy && !self.has_touched(TreeId::ADVISORY_LOCKS)
     }
 
     /// For a second run.
@@ -466,9 +473,12 @@ impl Transaction {
             reply => unreachable!("{reply:?} to turns"),
         };
         let comparison = {
-            let State { turns, attempt, .. } = &*self.state();
-            let mark = turns.definitions.filter(|_| turns.has_used_definitions);
-            mark.and_then(|mark| Some(attempt.gate.as_ref()?.definitions()?.still_hold(mark)))
+            let State { turns, attempt, table_locks, .. } = &*self.state();
+            let mark = turns.definitions.as_ref().filter(|_| turns.has_used_definitions);
+            let definitions = attempt.gate.as_ref().and_then(|gate| gate.definitions());
+            definitions
+                .zip(mark)
+                .map(|(it, mark)| it.still_hold(mark.clone(), table_locks.held().collect()))
         };
         if let Some(still_hold) = comparison
             && !still_hold.await

@@ -42,6 +42,8 @@ pub(super) struct ViewState {
     pub is_wary: bool,
     /// That of its statement, for as long as it reads at a guess or is going to.
     pub guess_habit: Option<Arc<GuessHabit>>,
+    /// The first parent that it may have waited for. It has come to any other only after its snapshot.
+    pub first_awaited: Option<Box<RowKey>>,
     memo: Option<Rc<dyn Any>>,
 }
 

@@ -16,6 +16,8 @@
 //!
 //! A place in a chain is exempt, as in `wary.rs`: its holder runs as if it had arrived when its turn came.
 
+use std::time::Duration;
+
 use tidepool_base::{Shortcut, mark, planted};
 use tidepool_protocol::Proviso;
 
@@ -24,8 +26,8 @@ use super::buffer::Step;
 use super::ranking::Ranking;
 use super::{Isolation, Locked, Result, Source, State, Transaction, View};
 use crate::{
-    EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey, SchemaVersion,
-    WaitPolicy,
+    Cost, EngineError, KeyLock, LONG_WAIT, LockMode, LockedRow, Premise, Reply, Request, RowKey,
+    SchemaVersion, WaitPolicy,
 };
 
 #[derive(Default)]
@@ -39,6 +41,12 @@ pub(super) struct Waits {
     is_unrepeatable: bool,
     /// It has taken the time, or drawn a value. A second run would do that only after any later wait.
     is_dated: bool,
+    /// A statement that has ended has learnt such a thing.
+    has_unrepeatable_answer: bool,
+    /// It has waited for a lock after that, for long enough to be seen.
+    is_past_an_answer: bool,
+    /// [`crate::Cost::waited`] before the request that is under way, if that is for a table lock.
+    waited_before_table: Option<Duration>,
     /// Where its premises after a wait begin. A second run inherits the locks from before.
     premises_from: Option<Step>,
     /// [`crate::Cost::queued_locks`] after the last request for locks.
@@ -106,6 +114,10 @@ impl Waits {
 
     pub fn note_unrepeatable(&mut self) {
         self.is_unrepeatable = true;
+    }
+
+    pub fn note_end_of_statement(&mut self) {
+        self.has_unrepeatable_answer = self.is_unrepeatable;
     }
 
     /// Whether it could go on assuming after a wait for a lock that it asked for now.
@@ -207,6 +219,11 @@ impl Transaction {
         self.state().attempt.waits.has_assumed() && self.is_unverified()
     }
 
+    /// Whether a second run from the rerun point could give an earlier statement another answer, which came during a later one's wait.
+    pub fn would_read_past_wait(&self) -> bool {
+        self.state().attempt.waits.is_past_an_answer
+    }
+
     /// Comes before a second run. If that is for a premise from after a wait, this gives up only the later locks.
     pub(super) async fn keep_awaited_locks(&self) -> Result<()> {
         let has_assumed = self.has_assumed_after_wait() && !self.state().ended;
@@ -277,14 +294,21 @@ impl Transaction {
             _ => false,
         };
         let waits = &mut self.state().attempt.waits;
+        let is_for_table = matches!(request, Request::TableLock { .. });
+        waits.waited_before_table = is_for_table.then(|| self.0.engine.cost(self.0.id).waited);
         (waits.joins_crowd, waits.schema_version) = (joins_crowd, self.0.engine.schema_version());
     }
 
     pub(super) fn after_possible_wait(&self, reply: Option<&Reply>) {
-        let queued = self.0.engine.cost(self.0.id).queued_locks;
+        let Cost { queued_locks: queued, waited, .. } = self.0.engine.cost(self.0.id);
         let State { attempt, buffer, .. } = &mut *self.state();
         attempt.waits.expects_wait_within.take_if(|keys| buffer.slots().len() >= *keys);
-        if attempt.waits.note_reply(reply, queued, attempt.is_in_chain()) {
+        let has_waited = attempt.waits.note_reply(reply, queued, attempt.is_in_chain());
+        let waits = &mut attempt.waits;
+        let since = waits.waited_before_table.or(has_waited.then_some(Duration::ZERO));
+        waits.is_past_an_answer |=
+            waits.has_unrepeatable_answer && since.is_some_and(|it| waited >= it + LONG_WAIT);
+        if has_waited {
             attempt.draws.leave_habit();
             attempt.waits.is_unrepeatable |=
                 attempt.waits.schema_version != self.0.engine.schema_version();

@@ -73,6 +73,15 @@ fn nor_is_a_pipeline_whose_statement_commits_by_itself() {
 }
 
 #[test]
+fn nor_is_one_that_has_built_an_index_beside_a_temporary_table() {
+    let (_server, mut client) = bank();
+    client.query("CREATE TEMP TABLE progress ()").lines();
+    for work in ["CREATE INDEX CONCURRENTLY new ON payments (id)", "DROP INDEX CONCURRENTLY new"] {
+        assert_eq!(as_pipeline(&mut client, &[work, "SELECT fail('40001')"]), "ERROR 08007");
+    }
+}
+
+#[test]
 fn a_request_that_has_committed_no_change_is_still_told_to_retry() {
     let (_server, mut client) = bank();
     client.query("CREATE TEMP TABLE own (); INSERT INTO payments VALUES (0)").lines();

@@ -153,6 +153,28 @@ fn a_request_never_begins_once_its_client_has_waited_and_hung_up() {
     assert_eq!(observer.query("TABLE t").lines(), ["(1)", "SELECT 1"]);
 }
 
+#[test]
+fn a_long_pipeline_is_given_up_like_a_short_one() {
+    let server = TestServer::start();
+    let mut observer = server.connect();
+    observer.query("CREATE TABLE t (id int)").lines();
+    let [mut cancelling, mut leaving] = [(); 2].map(|()| server.connect());
+    server.barrier.is_shut.store(true, SeqCst);
+    let insert = format!("INSERT INTO t VALUES (1) /* {} */", "x".repeat(3000));
+    cancelling.extended("BEGIN").send();
+    (0..100).for_each(|_| _ = leaving.extended(&insert));
+    leaving.sync().send();
+    eventually("both queue", || server.barrier.refusals.load(SeqCst) == 2);
+    cancelling.cancel();
+    assert!(leaving.is_silent_for(Duration::from_millis(200)));
+    drop(leaving);
+    cancelling.extended(&insert).extended("COMMIT").sync();
+    assert_eq!(cancelling.lines(), ["BEGIN", "ERROR 57014"]);
+    eventually("the other has gone", || server.connections() == 2);
+    server.barrier.is_shut.store(false, SeqCst);
+    assert_eq!(observer.query("TABLE t").lines(), ["SELECT 0"]);
+}
+
 #[tokio::test]
 async fn a_login_stops_waiting_for_its_turn_when_its_client_hangs_up() {
     let server = Server::new(&ClientOptions::default()).unwrap();

@@ -23,7 +23,7 @@ use super::subquery::SubqueryRun;
 use super::wait::Wait;
 use crate::Host;
 use crate::evaluate::Inputs;
-use crate::expr::Slot;
+use crate::expr::{Expr, Slot};
 use crate::node::{Node, Program, TableSlots};
 use crate::write::Agenda;
 
@@ -97,9 +97,9 @@ impl Program {
         unfit.try_for_each(|it| it.check(parameters, host.context(), host.preferences()))
     }
 
-    pub(crate) fn reads_clock(&self) -> bool {
+    pub(crate) fn has_expr(&self, is_such: fn(&Expr) -> bool) -> bool {
         let mut found = false;
-        self.for_each(&mut |node| node.kind.each_expr(&mut |expr| found |= expr.reads_clock()));
+        self.for_each(&mut |node| node.kind.each_expr(&mut |expr| found |= is_such(expr)));
         found
     }
 
@@ -145,7 +145,7 @@ impl<'p> Run<'p> {
             parts_tied_to_snapshot: 0,
             listings: Vec::new(),
             is_deep: nodes > MAX_SHALLOW_NODES,
-            reads_clock: program.reads_clock(),
+            reads_clock: program.has_expr(Expr::reads_clock),
             subqueries: program.subqueries.iter().map(|_| None).collect(),
             ctes: program.ctes.iter().map(|_| None).collect(),
             agenda: None,

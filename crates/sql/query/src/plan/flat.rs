@@ -133,7 +133,7 @@ impl Flat {
         }
         let outputs = over(&columns, &outputs)?;
         work.decode_only_what_is_read(&outputs);
-        Some(Flat { limit, work, outputs, reads_clock: program.reads_clock() })
+        Some(Flat { limit, work, outputs, reads_clock: program.has_expr(Expr::reads_clock) })
     }
 }
 

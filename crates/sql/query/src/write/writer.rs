@@ -557,9 +557,14 @@ impl TableWriter {
         if self.layout.table.indexes[index].upkeep == Upkeep::DeleteOnly {
             after.clear();
         }
-        if self.layout.table.indexes[index].unique && *new_key == *at.key {
+        let renamed = &self.layout.table.indexes[index];
+        if (renamed.unique || renamed.deferrable.is_some()) && *new_key == *at.key {
             // A foreign key may refer to the value, and a statement may be waiting for the row that has it.
             host.transaction().rename(at).await?;
+            // As in PostgreSQL, only an index that a foreign key could refer to makes this a change of key.
+            if renamed.predicate.is_none() && renamed.parts.iter().all(|it| it.column().is_some()) {
+                host.transaction().note_update(at);
+            }
         }
         let lacks = |all: &[IndexEntry], entry: &IndexEntry| {
             !all.binary_search_by(|other| other.key.cmp(&entry.key))

@@ -197,6 +197,7 @@ impl Session {
         let moment = self.catalog.export_snapshot(&reader).await?;
         let position = slot.start_after(moment, earliest).await?;
         self.note_committed_part();
+        slot.read().await?;
         match is_temporary {
             true => self.replication.temporary_slots.push(Rc::new(slot)),
             false => slot.release().await,

@@ -315,11 +315,9 @@ impl<'call> Frame<'call> {
                     self.bind(fragment, &bind)?
                 }
             };
+            let basis = self.session.binder.last_basis();
+            self.session.await_earlier_statements(plan_of(&value)).await?;
             let (binder, transaction) = (&self.session.binder, self.session.transaction());
-            let basis = binder.last_basis();
-            if let Some(plan) = plan_of(&value) {
-                plan.await_earlier_statements(transaction).await?;
-            }
             if binder.enter(transaction, basis, table_locks_of(&value)).await? {
                 return Ok(value);
             }
@@ -387,6 +385,7 @@ impl<'call> Frame<'call> {
                 },
             )
             .await?;
+        self.session.delay_statement_time(|| expression.reads_statement_time()).await?;
         if expression.reads_clock() {
             self.session.transaction().observe(Source::Clock).await?;
         }

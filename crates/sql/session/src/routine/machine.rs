@@ -565,8 +565,10 @@ impl<'call> Machine<'call> {
             (Action::Query(plan), Some(columns)) => {
                 // EXECUTE runs its query to the end, and so calls its functions for every row.
                 let most_rows = if is_static { 1 + u64::from(is_strict) } else { u64::MAX };
+                let earlier_waits = session.transaction().earlier_waits();
                 let count =
                     plan.run_for_first_row(*session, arguments, most_rows, &mut row).await?;
+                session.transaction().end_waits_after(earlier_waits);
                 let is_write = !matches!(plan.command(), Command::Select | Command::Explain);
                 (count, prepared.shape.get_or_init(|| shape_of(columns)).clone(), is_write)
             }

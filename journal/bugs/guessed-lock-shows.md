@@ -1,0 +1,17 @@
+# NOWAIT and a try of an advisory lock were refused for a lock that was only a guess
+
+Area: locks. Kind: wrong. Outcome: fixed.
+
+A tester held a mutex, and got 55P03 at a row that only its holder could have. Another's `pg_try_advisory_xact_lock` was false for a key that a waiting list had never reached.
+
+**Cause.** A request asks for all its locks at once, and gives back those behind a busy one a round trip later. A probe asked such a holder only whether it had ended. A list of advisory locks gave them back with a second request.
+
+**Fix.** A transaction answers no probe while a wave of its locks is unsettled. A probe asks one holder in its way, and if that one goes, the next. If it finds the key free, the lock is tried again, 32 times at most.
+A list of advisory locks takes all or none with each request, and halves it after a refusal.
+
+**Left.** The head of a queue asks only those whom it meets first, so `ORDER BY ... LIMIT 1 FOR UPDATE SKIP LOCKED` can still pass a row that a newcomer has guessed at. To ask again until no one is new would never end in a busy queue.
+And a statement that locks many rows ahead by `lock_in_turn` or `lock_free` still gives back with a second request, which a probe can't foresee.
+
+**Test.** The scenario `a_probe_is_refused_only_for_a_lock_that_stays`.
+
+**Cost.** A list of advisory locks with a busy key takes up to nine more round trips for each 512.
