@@ -3,10 +3,13 @@
 //! **Invariant: a login succeeds only if the directory has just accepted its password.** Nothing is remembered, so a person who is
 //! disabled there is refused by every node at once.
 
+use std::collections::HashMap;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tidepool_net::authorities::refusal_of_certificate;
@@ -22,8 +25,10 @@ use crate::ldap_options::{Naming, filter_for};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A directory that hangs must not use up the descriptors that other logins need.
+/// To each server. One that hangs must not use up the descriptors that other logins need.
 const MAX_CONNECTIONS: usize = 64;
+/// For how long a server that has kept a login waiting in vain is asked last.
+const DISTRUST: Duration = Duration::from_secs(30);
 /// The results that say nothing of the password: busy, unavailable and other.
 const TROUBLES: [u32; 3] = [51, 52, 80];
 
@@ -34,7 +39,28 @@ pub struct Directory {
     tls: TlsConnector,
     /// For a rule's `ldapbinddn`.
     readers_password: Option<String>,
+    servers: Mutex<HashMap<(ServerName<'static>, u16), Arc<Server>>>,
+}
+
+struct Server {
     connections: Semaphore,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl Default for Server {
+    fn default() -> Server {
+        Server { connections: Semaphore::new(MAX_CONNECTIONS), failed_at: Mutex::default() }
+    }
+}
+
+impl Server {
+    fn has_failed_since(&self, moment: Instant) -> bool {
+        *self.failed_at.lock() > Some(moment)
+    }
+
+    fn is_distrusted(&self) -> bool {
+        self.failed_at.lock().is_some_and(|it| it.elapsed() < DISTRUST)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,11 +90,7 @@ impl From<Elapsed> for DirectoryError {
 impl Directory {
     pub fn new(tls: ClientConfig, readers_password: Option<String>) -> Directory {
         let readers_password = readers_password.filter(|it| !it.is_empty());
-        Directory {
-            tls: Arc::new(tls).into(),
-            readers_password,
-            connections: Semaphore::new(MAX_CONNECTIONS),
-        }
+        Directory { tls: Arc::new(tls).into(), readers_password, servers: Mutex::default() }
     }
 
     pub async fn check(
@@ -81,19 +103,37 @@ impl Directory {
         if password.is_empty() {
             return Err(DirectoryError::Refused("the password is empty".to_owned()));
         }
-        let _place = timeout(ANSWER_TIMEOUT, self.connections.acquire()).await?;
+        let known = |address: &(ServerName<'static>, u16)| {
+            self.servers.lock().entry(address.clone()).or_default().clone()
+        };
+        let mut servers = Vec::from_iter(rule.servers.iter().map(|it| (it, known(it))));
+        servers.sort_by_cached_key(|it| it.1.is_distrusted());
         let mut failures = Vec::new();
-        for (host, port) in &rule.servers {
+        for (position, ((host, port), server)) in servers.iter().enumerate() {
+            let began = Instant::now();
             let asking = async {
-                let client =
-                    &mut timeout(CONNECT_TIMEOUT, self.connect(rule, host, *port)).await??;
+                let addresses = addresses_of(host, *port).await?;
+                let _place = timeout(ANSWER_TIMEOUT, server.connections.acquire()).await?;
+                if server.has_failed_since(began) && position + 1 < servers.len() {
+                    return Err(DirectoryError::Unavailable(
+                        "it has just failed another login".into(),
+                    ));
+                }
+                let connecting = self.connect(rule, host, &addresses);
+                let client = &mut timeout(CONNECT_TIMEOUT, connecting).await??;
                 timeout(ANSWER_TIMEOUT, self.bind(client, &rule.naming, user, password)).await?
             };
             match asking.await {
                 Err(DirectoryError::Unavailable(cause)) => {
+                    if began.elapsed() >= CONNECT_TIMEOUT {
+                        *server.failed_at.lock() = Some(Instant::now());
+                    }
                     failures.push(format!("{}:{port}: {cause}", host.to_str()))
                 }
-                verdict => return verdict,
+                verdict => {
+                    *server.failed_at.lock() = None;
+                    return verdict;
+                }
             }
         }
         Err(DirectoryError::Unavailable(failures.join("; ")))
@@ -103,9 +143,9 @@ impl Directory {
         &self,
         rule: &Ldap,
         host: &ServerName<'static>,
-        port: u16,
+        addresses: &[SocketAddr],
     ) -> io::Result<Client> {
-        let mut stream = TcpStream::connect((&*host.to_str(), port)).await?;
+        let mut stream = TcpStream::connect(addresses).await?;
         stream.set_nodelay(true)?;
         if rule.starts_in_cleartext {
             Conversation::new(&mut stream).start_tls().await?;
@@ -152,6 +192,14 @@ impl Directory {
             return Err(failed("this node has no --ldap-password-file".to_owned()));
         };
         client.bind(reader, password).await?.success().map_err(|it| failed(it.to_string()))
+    }
+}
+
+/// A slow name server must cost neither the time for connecting nor the threads that SQL needs.
+async fn addresses_of(host: &ServerName<'_>, port: u16) -> io::Result<Vec<SocketAddr>> {
+    match host {
+        ServerName::IpAddress(ip) => Ok(vec![(IpAddr::from(*ip), port).into()]),
+        name => tidepool_net::resolve(&format!("{}:{port}", name.to_str())).await,
     }
 }
 

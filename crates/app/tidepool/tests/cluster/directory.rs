@@ -157,6 +157,24 @@ fn a_directory_is_trusted_by_its_own_certificate_and_not_by_an_expired_authority
 }
 
 #[test]
+fn a_crowd_gets_in_by_the_second_server_and_the_silent_first_is_then_asked_last() {
+    let slapd = Slapd::start();
+    let (cluster, silent) = (slapd.cluster(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = [silent.local_addr().unwrap().port(), slapd.ports.first];
+    let servers = ports.map(|port| format!("localhost:{port}")).join(" ");
+    ask_for_staff(&cluster, &format!("ldapserver=\"{servers}\" ldaptls=1 {SIMPLE}"));
+    let log_in = || cluster.config(0).user("ann").password("hush-ann").connect(NoTls).map(drop);
+    std::thread::scope(|scope| {
+        let crowd = Vec::from_iter((0..260).map(|_| scope.spawn(log_in)));
+        crowd.into_iter().for_each(|it| it.join().unwrap().unwrap());
+    });
+    silent.set_nonblocking(true).unwrap();
+    while silent.accept().is_ok() {}
+    log_in().unwrap();
+    assert!(silent.accept().is_err());
+}
+
+#[test]
 fn the_directory_alone_decides_and_names_stay_text() {
     let slapd = Slapd::start();
     let cluster = slapd.cluster();
