@@ -246,6 +246,8 @@ impl Shortcuts {
             Ok(match change.split_once('=').ok_or_else(malformed)? {
                 ("all", "off") => Shortcuts::NONE,
                 ("all", "default") => Shortcuts::DEFAULT,
+                // Nodes of 0.6 need that, and keep their variables through a rollout.
+                ("late_installs", "off") => all,
                 ("all", _) => return Err(malformed()),
                 ("drawn", seed) => Shortcuts::drawn(seed.parse().map_err(|_| malformed())?),
                 (name, value) => {
@@ -352,6 +354,7 @@ mod tests {
         let only_busy = Shortcuts::NONE.with(Shortcut::SeemBusy, true);
         assert_eq!(change("seem_idle=on, all=off,seem_busy=on"), Ok(only_busy));
         assert_eq!(change("seem_busy=on,seem_busy=default,"), Ok(Shortcuts::DEFAULT));
+        assert_eq!(change("lazy_replay=off,late_installs=off"), Ok(Shortcuts::DEFAULT));
         assert_eq!(change("seem_bsy=on"), Err(ShortcutError::Unknown("seem_bsy".into())));
         for text in ["seem_busy", "seem_busy=1", "all=on", "drawn=x"] {
             assert_eq!(change(text), Err(ShortcutError::Malformed(text.into())));
