@@ -175,34 +175,36 @@ fn a_lone_worker_gets_both_jobs_of_a_commit_or_neither() {
 
 #[test]
 fn a_claim_goes_by_its_snapshot_and_checks_a_newer_version_again() {
-    let cluster = start("--nodes 2");
+    let cluster = start("--nodes 2 --threads 1");
     let (mut worker, mut clerk) = (cluster.connect(0), cluster.connect(1));
-    let held = "CREATE FUNCTION held() RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$ BEGIN
-        PERFORM pg_advisory_xact_lock_shared(1); RETURN QUERY SELECT generate_series(1, 595); END $$;
-        CREATE TABLE once AS SELECT 1";
-    rows(&mut clerk, &format!("{QUEUE}; {held}"));
-    let fill = format!(
-        "DELETE FROM queue; {}; UPDATE queue SET state = 'old' WHERE id = 596",
-        enqueue(1, 600)
+    rows(
+        &mut clerk,
+        &format!("{QUEUE}; {}; UPDATE queue SET state = 'old' WHERE id = 599", enqueue(1, 600)),
     );
-    let changes = "UPDATE queue SET state = 'new' WHERE id = 596; UPDATE queue SET state = 'old' WHERE id = 597;
-        UPDATE queue SET pad = 'newer' WHERE id = 598; DELETE FROM queue WHERE id = 599";
+    rows(
+        &mut clerk,
+        "CREATE TABLE held AS SELECT id FROM generate_series(1, 9000) id WHERE id NOT IN (599, 600)",
+    );
+    // Job 599 is new only while it is held. Job 600 comes and goes.
+    let changes = [
+        "INSERT INTO held VALUES (599); UPDATE queue SET state = CASE id WHEN 599 THEN 'new' ELSE 'old' END WHERE id >= 599",
+        "DELETE FROM held WHERE id = 599; UPDATE queue SET state = CASE id WHEN 599 THEN 'old' ELSE 'new' END WHERE id >= 599",
+    ];
     for key in ["id", "rank"] {
         let claim = format!(
-            "SELECT id, left(pad, 5) FROM queue WHERE state = 'new' AND id NOT IN (SELECT held FROM once, held())
-             ORDER BY {key} LIMIT 9 FOR UPDATE SKIP LOCKED"
+            "SELECT id, state FROM queue WHERE state = 'new' AND id NOT IN (TABLE held) ORDER BY {key} LIMIT 2 FOR UPDATE SKIP LOCKED"
         );
-        rows(&mut clerk, &fill);
-        rows(&mut clerk, "SELECT pg_advisory_lock(1)");
-        let claimed = std::thread::scope(|scope| {
-            let claiming = scope.spawn(|| rows(&mut worker, &claim));
-            eventually("it waits", || {
-                !rows(&mut clerk, "SELECT FROM pg_locks WHERE NOT granted").is_empty()
+        std::thread::scope(|scope| {
+            let claiming = scope.spawn(|| {
+                for _ in 0..60 {
+                    let claimed = rows(&mut worker, &claim);
+                    assert!(claimed.is_empty() || claimed == ["600|new"], "{key}: {claimed:?}");
+                }
             });
-            rows(&mut clerk, changes);
-            rows(&mut clerk, "SELECT pg_advisory_unlock(1)");
-            claiming.join().unwrap()
+            while !claiming.is_finished() {
+                changes.iter().for_each(|sql| drop(rows(&mut clerk, sql)));
+            }
         });
-        assert_eq!(claimed, ["598|newer", "600|....."], "{key}");
+        assert_eq!(rows(&mut worker, &claim), ["600|new"]);
     }
 }
