@@ -137,3 +137,26 @@ fn those_who_lock_in_order_meet_no_deadlock_and_a_dead_worker_changes_no_row_twi
     let checks = "COMMIT; SELECT count(*), count(DISTINCT n), tidepool_check_table('loaded') IS NULL, tidepool_check_table('t') IS NULL FROM loaded";
     assert_eq!(rows(&mut batch, checks), ["60000|60000|t|t"]);
 }
+
+#[test]
+fn foreign_keys_locks_that_are_spilled_late_do_not_replace_the_workers_writes() {
+    let cluster = start("--nodes 2 --threads 2");
+    let client = &mut connect(
+        &cluster,
+        0,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE entries (account int REFERENCES accounts);
+         INSERT INTO accounts SELECT generate_series(1, 200000), 0",
+    );
+    rows(
+        client,
+        "BEGIN; SET tidepool.transaction_memory = '64kB'; SELECT FROM accounts WHERE id <= 6000 FOR UPDATE",
+    );
+    rows(client, "INSERT INTO entries SELECT generate_series(1, 6000)");
+    assert!(
+        workers_of(client, "UPDATE accounts SET balance = 2 * balance + 1 WHERE id <= 6000")
+            .is_some()
+    );
+    // Those locks leave the memory once there are this many.
+    rows(client, "INSERT INTO entries SELECT generate_series(6001, 200000); COMMIT");
+    assert_eq!(rows(client, "SELECT sum(balance) FROM accounts"), ["6000"]);
+}

@@ -76,10 +76,10 @@ impl Role {
         (self.leader, self.writer) = delegation.unzip();
     }
 
-    /// To lock an outcome key is to become its writer.
+    /// To lock an outcome key is to become its writer. One whose lock was interrupted has spilled nothing, and begins again under a new name.
     pub fn note_lock(&mut self, rows: &[RowKey], mode: LockMode) {
         if let ([row], WriterId::AT_WORK) = (rows, mode) {
-            self.writer = self.writer.or(WriterId::of_outcome_key(row));
+            self.writer = WriterId::of_outcome_key(row).or(self.writer);
         }
     }
 }

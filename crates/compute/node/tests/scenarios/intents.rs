@@ -283,3 +283,19 @@ fn a_batch_waits_while_wide_pages_leave_the_cache_more_slowly_than_they_come() {
     cluster.least_urgency = Urgency::Routine;
     assert_eq!(cluster.answer(carrier), Ok(Reply::Committed));
 }
+
+#[test]
+fn a_writer_that_begins_again_under_a_new_name_gets_its_own_intents_back() {
+    let mut cluster = start();
+    let large = cluster.begin(1);
+    for writer in [WriterId(76), WRITER] {
+        let (rows, mode) = (vec![writer.outcome_key()], WriterId::AT_WORK);
+        cluster.ask(large, Request::Lock { rows, mode, wait: WaitPolicy::Wait }).unwrap();
+    }
+    spill(&mut cluster, large, 1, [put(1, 7)]);
+    let answer = cluster.ask(large, lock(1, LockMode::NoKeyUpdate, WaitPolicy::Wait));
+    let Ok(Reply::Locked(rows)) = answer else { panic!("{answer:?} to a lock") };
+    let found = rows[0].as_ref().and_then(|it| it.row.as_deref()).unwrap();
+    let own = tidepool_protocol::intent::Covered::decode(found).expect("it comes with the intent");
+    assert_eq!(own.intents[0].versions[0].1.map(value_of), Some(7));
+}

@@ -423,6 +423,11 @@ impl Buffer {
         self.slots[position].spilled_mode = None;
     }
 
+    /// Delegates are about to add intents, of which the slots that stay in memory will know nothing.
+    pub fn forget_what_was_spilled(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.spilled_mode = None);
+    }
+
     /// Drops a slot that has no lock and no write. The last slot takes its position.
     pub fn remove(&mut self, position: usize) {
         assert!(self.marks.is_empty() && self.slots[position].newest().is_none());

@@ -106,6 +106,7 @@ impl View {
             transaction.relieve().await?;
         }
         transaction.finish_spilling().await?;
+        transaction.state().buffer.forget_what_was_spilled();
         let (step, state) = (self.step(), transaction.state());
         let spill = state.spill.as_ref().expect("it is spilling");
         let mandate = Mandate {
