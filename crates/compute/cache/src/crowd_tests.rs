@@ -1,4 +1,4 @@
-//! An operation on a row must cost the same whether 10 others share it or 100,000. Cost is counted, and not timed: it is
+//! Crowds at one row. All must get their turn, and an operation must cost the same whether 10 others share it or 100,000. Cost is counted, and not timed: it is
 //! the holders, waiters, bookings and reads that are looked at, and the messages that are sent.
 
 use std::cell::Cell;
@@ -15,6 +15,7 @@ use crate::line::{Awaits, State};
 use crate::locks::LockTable;
 use crate::message::{Action, Locks, Message, Operation, Outcome, Probe, Ticket, Want};
 use crate::outbox::Outbox;
+use crate::report::Wait;
 
 thread_local!(static WORK: Cell<u64> = const { Cell::new(0) });
 
@@ -166,11 +167,16 @@ impl Owner {
     }
 
     fn report(&mut self) {
+        self.report_waits();
+    }
+
+    fn report_waits(&mut self) -> Vec<Wait> {
         let mut waits = Vec::new();
         self.locks.wake_overdue(&self.leaf, &mut self.outbox);
         self.locks.report_waits(&mut waits, u32::MAX, &mut self.outbox);
         waits.iter().for_each(|_| count_work());
         self.collect([]);
+        waits
     }
 
     fn move_page(&mut self) {
@@ -323,4 +329,54 @@ fn a_read_takes_no_answer_that_was_given_before_it_came() {
     assert_eq!(owner.have_read, [300]);
     owner.commit(last.transaction.number, 1);
     assert_eq!(owner.have_read, [300, 200, 400]);
+}
+
+#[test]
+fn an_update_passes_a_locker_that_waits_for_a_long_check() {
+    let mut owner = Owner::of(0);
+    owner.lock(1, lock_in(LockMode::KeyShare));
+    owner.lock(2, lock_in(LockMode::ForUpdate));
+    owner.lock(3, lock_in(LockMode::NoKeyUpdate));
+    (0..100).for_each(|_| owner.report());
+    owner.commit(3, 1);
+    owner.lock(4, addition(1, true));
+    owner.commit(4, 1);
+    owner.lock(5, lock_in(LockMode::KeyShare));
+    assert_eq!(owner.granted, [1, 3, 4, 5]);
+    [1, 5].into_iter().for_each(|it| owner.release(it));
+    assert_eq!(owner.granted, [1, 3, 4, 5, 2]);
+}
+
+#[test]
+fn checks_that_overlap_without_end_let_a_locker_in() {
+    for mode in [LockMode::ForUpdate, LockMode::Delete] {
+        let mut owner = Owner::of(0);
+        (1..=5).for_each(|it| _ = owner.lock(it, lock_in(LockMode::KeyShare)));
+        owner.lock(0, lock_in(mode));
+        for next in 6..=30 {
+            owner.lock(next, lock_in(LockMode::KeyShare));
+            owner.release(next - 5);
+            owner.report();
+        }
+        assert_eq!(owner.granted.last(), Some(&0));
+        owner.release(0);
+        assert_eq!(owner.granted.len(), 31);
+    }
+}
+
+/// The check that has the row may be waiting for the one that comes.
+#[test]
+fn a_check_is_delayed_for_a_locker_only_so_long_and_waits_for_no_one() {
+    let mut owner = Owner::of(0);
+    owner.lock(1, lock_in(LockMode::KeyShare));
+    owner.lock(0, lock_in(LockMode::ForUpdate));
+    owner.report();
+    owner.lock(2, lock_in(LockMode::KeyShare));
+    owner.release(1);
+    (0..5).for_each(|_| owner.report());
+    owner.lock(3, lock_in(LockMode::KeyShare));
+    assert_eq!(owner.granted, [1, 2]);
+    let waits = Vec::from_iter((0..25).flat_map(|_| owner.report_waits()));
+    assert!(waits.iter().all(|wait| wait.waiter == transaction(0)));
+    assert_eq!(owner.granted, [1, 2, 3]);
 }

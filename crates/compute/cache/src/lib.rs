@@ -75,6 +75,7 @@ mod shrink;
 mod site;
 mod split;
 mod stalls;
+mod starvation;
 mod survey;
 mod tail;
 mod usage;

@@ -27,6 +27,7 @@ use crate::report::{QueuedRow, Wait};
 use crate::roster::Member;
 use crate::row_locks::{Holder, RowLocks, refusal_of};
 use crate::site::Site;
+use crate::starvation::waits_for_checks;
 use crate::waiters::Waiter;
 
 /// For how many reports a deleter waits for the statements that it has sent for a snapshot. That spares them a 40001.
@@ -283,7 +284,10 @@ impl LockTable {
 
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty()
-            || want.mode == LockMode::KeyShare
+            || want.mode == LockMode::KeyShare && !row.delays_check(want, *wait)
+            || !waits_for_checks(want.mode)
+                && row.are_lockers_passed()
+                && !row.waiters.any(|it| !waits_for_checks(it.mode))
             || is_upgrade()
             || want.overlaps_with_sharers() && row.has_only_passable_waiters();
         let absentees = match want.mode == LockMode::Delete && is_upgrade() {
@@ -868,7 +872,10 @@ impl LockTable {
         let everything = KeyRange::default();
         let rows = self.locks.rows.range(&everything);
         let overdue = rows.filter(|(_, row)| {
-            row.has_untried_waiters || row.waiters.iter().any(is_overdue) || row.seems_stuck()
+            row.has_untried_waiters
+                || row.may_starve_locker()
+                || row.waiters.iter().any(is_overdue)
+                || row.seems_stuck()
         });
         for key in overdue.map(|(key, _)| Key::from(&key[..])).collect::<Vec<_>>() {
             let row = self.locks.rows.get_mut(&key).expect("it was just seen");
@@ -876,6 +883,7 @@ impl LockTable {
             if row.waiters.iter().any(is_overdue) {
                 row.waiters.for_each_mut(|waiter| waiter.absentees = 0);
             }
+            row.review_starvation(&key, leaf, outbox);
             row.wake_trying(usize::MAX, &key, leaf, outbox);
             self.settle(&key, leaf, outbox);
         }
@@ -919,9 +927,13 @@ impl LockTable {
             // In a crowd, the first waiter names the holders, and later ones like it name that waiter.
             let is_crowd = row.waiters.len() * row.holders.len() > MAX_WAITS_OF_A_ROW;
             let (mut spokesmen, first_open) = (BTreeMap::new(), row.bookings.first_open());
-            let front = row.waiters.entries().next();
-            let impassable =
-                row.waiters.entries().find(|(_, it)| !it.want().is_passable(first_open));
+            let are_lockers_passed = row.are_lockers_passed();
+            let queue = || {
+                let all = row.waiters.entries();
+                all.filter(|(_, it)| !(are_lockers_passed && waits_for_checks(it.want().mode)))
+            };
+            let front = queue().next();
+            let impassable = queue().find(|(_, it)| !it.want().is_passable(first_open));
             let mut doubter = None;
             for (rank, waiter) in row.waiters.entries().filter(|(_, it)| it.is_reported()) {
                 let Operation { transaction, ticket, .. } = waiter.operation;
@@ -955,7 +967,7 @@ impl LockTable {
                 if waits.len() > before {
                     spokesmen.extend(is_crowd.then_some((modes, transaction)));
                     continue;
-                } else if waits.len() > earlier {
+                } else if waits.len() > earlier || row.delays_check(waiter.want(), true) {
                     continue;
                 }
                 // No lock is in its way. So it waits for its turn, or for reservations to end.

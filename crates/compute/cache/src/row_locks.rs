@@ -16,6 +16,7 @@ use crate::nomination::Nominee;
 use crate::outbox::Caller;
 use crate::report::Obstacle;
 use crate::roster::{Member, Roster, ranks_where};
+use crate::starvation::Starvation;
 use crate::waiters::Waiter;
 
 /// Each takes a round trip at least, and a holder that waits for no one begins its commit in two.
@@ -128,6 +129,7 @@ pub struct RowLocks {
     pub waiters: Roster<Waiter, 0>,
     pub bookings: Bookings,
     pub nominee: Option<Box<Nominee>>,
+    pub starvation: Option<Box<Starvation>>,
     pub chain: Chain,
     pub need_for_chain: NeedForChain,
     /// Whether anyone has waited for the row, or followed on it, since it was last free.

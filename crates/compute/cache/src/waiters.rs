@@ -15,6 +15,7 @@ use crate::nomination::Grant;
 use crate::outbox::Outbox;
 use crate::roster::{Member, Rank, ranks_where};
 use crate::row_locks::{RowLocks, refusal_of};
+use crate::starvation::waits_for_checks;
 
 /// A shorter queue keeps the order of arrival.
 const LEAST_WAITERS_FOR_COHORTS: usize = 12;
@@ -270,13 +271,23 @@ impl RowLocks {
             if self.may_try(next, first_open) && self.serve(rank, is_long, key, leaf, outbox) {
                 continue;
             }
-            (has_stayers, are_passable) = (true, are_passable && is_passable);
+            if !(waits_for_checks(kind.mode) && self.are_lockers_passed()) {
+                (has_stayers, are_passable) = (true, are_passable && is_passable);
+            }
             match tries.iter_mut().find(|(other, _)| *other == kind) {
                 Some((_, count)) => *count += 1,
                 None => tries.push((kind, 1)),
             }
         }
         self.has_untried_waiters = tries.iter().any(|&(_, count)| count == most_tries);
+    }
+
+    /// Wherever they stand.
+    pub fn serve_checks(&mut self, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
+        let checks = self.waiters.entries_alike(0, |it| it.mode == LockMode::KeyShare);
+        for rank in ranks_where(checks, |_| true) {
+            self.serve(rank, self.has_long_queue(), key, leaf, outbox);
+        }
     }
 
     /// Among the first waiters, for as long as each can enter behind an entry that is in hand.
