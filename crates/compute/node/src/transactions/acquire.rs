@@ -10,6 +10,8 @@
 //!   never stands in anyone's way for longer than a commit takes. This could go on for ever, so
 //!   after a few tries the claims become ordinary locks, taken in order.
 
+use std::time::Duration;
+
 use std::mem::discriminant;
 use std::ops::Range;
 
@@ -39,6 +41,8 @@ const MOST_FETCHED_BYTES: usize = 32 << 20;
 /// A larger request is a batch, of which a second run would only find more to be wrong.
 const MOST_ITEMS_TO_NAME_REFUSALS: usize = 64;
 const MAX_WITHDRAWALS: u32 = 6;
+/// Each withdrawal costs a commit its place in a queue. One that has queued for this long takes its rows in order, and keeps them.
+const LONGEST_WITHDRAWING: Duration = Duration::from_millis(500);
 /// After a wait, waves start small again: a wave may be mostly given back.
 const WAVE_AFTER_WAIT: usize = 16;
 
@@ -914,7 +918,11 @@ impl Transaction {
                 acquisition.prepare_to_wait(busy);
                 self.give_back(shard, &mut acquisition, 0);
                 acquisition.done = 0;
-                acquisition.withdrawals = Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS);
+                let is_late = acquisition
+                    .queued_since
+                    .is_some_and(|it| shard.now - it >= LONGEST_WITHDRAWING);
+                acquisition.withdrawals =
+                    Some(withdrawals + 1).filter(|&it| it <= MAX_WITHDRAWALS && !is_late);
                 if acquisition.withdrawals.is_some() {
                     acquisition.ask(shard, self, busy, true);
                 } else {

@@ -2,6 +2,7 @@
 //! beside the READMEs of `cache` and `node`. The simulator searches for the stories not told here.
 
 mod big_pages;
+mod busy_rows;
 mod busy_shards;
 mod busy_tails;
 mod chains;
