@@ -284,7 +284,7 @@ impl LockTable {
 
         // As in PostgreSQL, a foreign key's check doesn't queue behind updates.
         let has_turn = row.waiters.is_empty()
-            || want.mode == LockMode::KeyShare && !row.delays_check(want, *wait)
+            || want.mode == LockMode::KeyShare && !row.delays_check(want)
             || !waits_for_checks(want.mode)
                 && row.are_lockers_passed()
                 && !row.waiters.any(|it| !waits_for_checks(it.mode))
@@ -967,7 +967,7 @@ impl LockTable {
                 if waits.len() > before {
                     spokesmen.extend(is_crowd.then_some((modes, transaction)));
                     continue;
-                } else if waits.len() > earlier || row.delays_check(waiter.want(), true) {
+                } else if waits.len() > earlier || row.delays_check(waiter.want()) {
                     continue;
                 }
                 // No lock is in its way. So it waits for its turn, or for reservations to end.

@@ -6,12 +6,12 @@
 //! - While the checks that it has found go on, it holds up no one that they don't. An UPDATE passes it, as in PostgreSQL.
 //! - Once all of those have ended, it is only being overtaken. New checks then queue too, and the row drains.
 //!
-//! **Invariant.** That delays a check for a bounded time, and is no wait to the search for deadlocks. So it makes no one fail.
+//! **Invariant.** That delays a check for a bounded time, and is no wait to the search for deadlocks. So it fails no one who may wait.
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::Key;
 use tidepool_btree::Leaf;
-use tidepool_protocol::LockMode;
+use tidepool_protocol::{LockMode, Premise};
 
 use crate::message::Want;
 use crate::outbox::Outbox;
@@ -45,11 +45,11 @@ impl RowLocks {
             && self.holders.any(is_check)
     }
 
-    /// Whether a foreign key's check is to queue. One that must not wait is not told that the row is busy, since it is not.
+    /// Whether a foreign key's check is to queue. One that must not wait hears that the row is busy, since most checks first ask so.
     #[inline]
-    pub fn delays_check(&self, want: &Want, may_wait: bool) -> bool {
+    pub fn delays_check(&self, want: &Want) -> bool {
         want.mode == LockMode::KeyShare
-            && (may_wait || want.is_claim)
+            && !matches!(want.premise, Premise::Peek)
             && self.starvation.as_ref().is_some_and(|it| it.last_found.is_none())
             && self.has_locker()
     }

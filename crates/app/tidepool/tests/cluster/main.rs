@@ -118,6 +118,7 @@ mod stalled_rows;
 mod standby;
 mod standby_sessions;
 mod standby_turns;
+mod starved_lockers;
 mod stores;
 mod strangers;
 mod stuck_logs;
