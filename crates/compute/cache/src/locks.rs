@@ -1011,13 +1011,15 @@ pub fn misses_row(key: &[u8], want: &Want, leaf: &Leaf) -> bool {
     Terms::of(increment, &row).is_none_or(|terms| !Terms::default().admits(&terms, &row))
 }
 
+type Picked<'a> = (&'a [u8], Cow<'a, [u8]>, Timestamp);
+
 /// A free row as its taker gets it, with the time of its last change, unless it is not for that taker.
 fn as_picked<'a>(
     (key, newest): (&'a [u8], Cow<'a, [u8]>),
     pick: &Pick,
     snapshot: Timestamp,
     page: &'a Page,
-) -> Option<(&'a [u8], Cow<'a, [u8]>, Timestamp)> {
+) -> Option<Picked<'a>> {
     let leaf = page.leaf().filter(|_| pick.admits(key))?;
     let changed = leaf.newest(key).1;
     if changed <= snapshot {
