@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::admin::{ForNode, ForStore, ask_nodes, ask_store};
 use crate::operate::{commit, obstacles};
 use crate::program::{NO_PROGRAM, Readiness};
-use crate::{ClusterOptions, ClusterStatus, ServerError, cluster_status, this_build};
+use crate::{ClusterOptions, ClusterStatus, ServerError, StoreStatus, cluster_status, this_build};
 
 const POLL: Duration = Duration::from_millis(100);
 /// For a process to answer again, or a cluster to be well enough for the next step.
@@ -27,7 +27,7 @@ const MOST_TRIM_INTERVALS: usize = 30;
 pub struct Rolled {
     pub stores: usize,
     pub nodes: usize,
-    /// Stores that did not answer, and whose share the others have.
+    /// Stores that did not answer at the end.
     pub absent: Vec<StoreId>,
 }
 
@@ -41,17 +41,10 @@ pub async fn rollout(options: &ClusterOptions) -> Result<Rolled, ServerError> {
         (Rollout { options, secret: options.admission()? }, Rolled::default());
     let status = rollout.wait_for("the cluster to be up", |it| it.health.is_up).await?;
     rollout.expect_programs(&status).await?;
-    for (&id, store) in &status.stores {
-        match &store.status {
-            Ok(its) if its.build == this_build() => {}
-            Ok(_) => {
-                rollout.replace_store(id, &store.address).await?;
-                rolled.stores += 1;
-            }
-            Err(_) => rolled.absent.push(id),
-        }
-    }
+    rollout.replace_stores(&mut rolled).await?;
     rolled.nodes = rollout.replace_nodes().await?;
+    // One that was silent may have come back meanwhile.
+    rollout.replace_stores(&mut rolled).await?;
     Ok(rolled)
 }
 
@@ -82,6 +75,21 @@ impl Rollout<'_> {
             );
         }
         Err(ServerError::Refused(refusal))
+    }
+
+    async fn replace_stores(&self, rolled: &mut Rolled) -> Result<(), ServerError> {
+        loop {
+            let stores = cluster_status(self.options).await?.stores;
+            let is_old = |it: &StoreStatus| it.build != this_build();
+            let Some((&id, old)) = stores.iter().find(|it| it.1.status.as_ref().is_ok_and(is_old))
+            else {
+                rolled.absent =
+                    stores.iter().filter(|it| it.1.status.is_err()).map(|it| *it.0).collect();
+                return Ok(());
+            };
+            self.replace_store(id, &old.address).await?;
+            rolled.stores += 1;
+        }
     }
 
     async fn replace_store(&self, id: StoreId, address: &str) -> Result<(), ServerError> {

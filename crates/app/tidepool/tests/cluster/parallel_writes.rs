@@ -160,3 +160,23 @@ fn foreign_keys_locks_that_are_spilled_late_do_not_replace_the_workers_writes() 
     rows(client, "INSERT INTO entries SELECT generate_series(6001, 200000); COMMIT");
     assert_eq!(rows(client, "SELECT sum(balance) FROM accounts"), ["6000"]);
 }
+
+#[test]
+fn a_write_that_searches_an_inverted_index_hires_no_worker_who_would_scan() {
+    let cluster = start("--nodes 2 --threads 1");
+    let client = &mut connect(
+        &cluster,
+        0,
+        "CREATE TABLE accounts (id int PRIMARY KEY, documents bigint); INSERT INTO accounts SELECT generate_series(1, 3000);
+         CREATE TABLE documents AS SELECT id, ARRAY[id] AS parties FROM accounts;
+         ALTER TABLE documents ADD PRIMARY KEY (id); CREATE INDEX ON documents USING gin (parties); ANALYZE",
+    );
+    let update = |condition: &str| {
+        format!(
+            "UPDATE accounts SET documents = (SELECT count(*) FROM documents WHERE {condition})"
+        )
+    };
+    assert!(workers_of(client, &update("documents.id = accounts.id")).is_some());
+    assert_eq!(workers_of(client, &update("parties @> ARRAY[accounts.id]")), None);
+    assert_eq!(rows(client, "SELECT sum(documents) FROM accounts"), ["3000"]);
+}

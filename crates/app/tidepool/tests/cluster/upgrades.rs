@@ -65,6 +65,18 @@ fn a_rollout_and_its_way_back_leave_no_commit_in_doubt() {
 }
 
 #[test]
+fn a_store_that_was_silent_when_a_rollout_began_is_not_passed_over() {
+    let cluster = Cluster::start(TIDEPOOL, &[]);
+    let other = other_build(cluster.scratch());
+    cluster.pause("store2");
+    let mut rollout = Background::start(&mut rollout_by(&other, &cluster));
+    while !rollout.error_line().contains("to be able to spare store 0") {}
+    cluster.resume("store2");
+    while !rollout.error_line().contains("replacing all nodes") {}
+    assert!(runs(&cluster, "store2", &other));
+}
+
+#[test]
 fn a_node_that_starts_as_another_build_becomes_the_members() {
     let cluster = Cluster::start(TIDEPOOL, &[]);
     let other = other_build(cluster.scratch());

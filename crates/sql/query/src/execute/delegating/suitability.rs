@@ -202,7 +202,10 @@ pub fn program_for_workers(write: &Node, present: Modify, whole: &Program) -> Op
                 | Kind::Computed { .. }
                 | Kind::Partitions(_)
                 | Kind::Functions { .. } => false,
-                Kind::Scan(scan) => !scan.of.table.is_temporary(),
+                // The searches of an inverted index don't travel.
+                Kind::Scan(scan) => {
+                    !scan.of.table.is_temporary() && scan.access.searches.is_empty()
+                }
                 _ => true,
             };
             node.kind.each_expr(&mut |expr| {
