@@ -89,3 +89,36 @@ That takes 18 frames to between 14.4 and 15.8, where 0.5 had 14.6. A third run, 
 The client then sends `UPDATE held SET n = n WHERE id = 2 AND n = 0`, and the node that has woken says `UPDATE 1`. A count is a read: it tells of the row, and that the client still holds it.
 The holder of a mutex asks in just that way before it acts outside the database, and a COMMIT that fails later undoes none of that. No test of the statement can tell such a client from an ORM.
 `frozen_machines` now asks that question, and failed with the switch on.
+
+## Only the stores, and afterwards
+
+Testers broke both halves of the rule. [Two frozen nodes confirmed each other](bugs/frozen-nodes-confirmed-each-other.md), and [one granted a lock](bugs/frozen-node-answered-its-waiters.md)
+on a proof from before the wait for it.
+
+**Who.** Any set of nodes can be frozen and evicted together, so no set of nodes is a proof. Only a quorum that every eviction must pass is: the voters, or the stores of the node's log.
+The logs are spread over all stores, so those are asked. Guarantors, echoes and machine ids are deleted, and a frame is 16 bytes shorter.
+
+**When.** After the output is made. `sql/pgwire/src/confirmation.rs` lists the exceptions.
+
+| Also weighed | |
+|---|---|
+| Ask when the request comes, and again after any wait | It would hide the trip for a plain read of another node's page, and for nothing else: a lock needs the second question, and an answer from memory has no trip to hide it in. It asks in vain for each commit, and every kind of wait must remember to tell. Not built. |
+| No exception for a logged commit | Each transfer would wait a trip more, and a commit could be left in doubt by a later eviction. |
+| No exception for further rows | A dump would move 64 KiB for each round trip. |
+| A peer that passes the question on with its own | Sound, and the stores would get fewer. It adds two hops, and brings the guarantors back. Not built. |
+| Ask all three stores each time | Built first: 3.1 writes for a lone read, and 118 µs of the stores' CPU. Asking the two that answered first, and all again after each tick, makes that 2.1 and 66 to 87. A store that dies then delays one question by a tick. |
+
+A question goes in a call of its own, so that it waits for no append's sync. A node has two in flight, or one for each 2 ms if the stores are farther. Those numbers were not tuned.
+
+**The cost.** Debug builds, three nodes of one thread, three stores and the clients, all on two cores of a machine with a load of 60. Ranges of three runs of 3 s each. The counts are steady, and the rates only rough.
+Writes are those of the nodes to any link, and each to a store is answered by one. All figures but the rates are for one read or transfer.
+
+| | Round trips to the stores | A second, before | After | Writes, before | After | Frames to peers, before | After | Stores' µs, before | After |
+|---|---|---|---|---|---|---|---|---|---|
+| Reads by key, 1 client | 1, for one to a peer | 5,700 to 10,500 | 4,200 to 5,500 | 2.0 | 2.1 | 2.0 | 0.1 | 7 to 18 | 66 to 87 |
+| The same, 24 | | 21,000 to 31,000 | 21,000 to 24,000 | 0.43 | 0.7 | 0.43 | 0.1 | 2 to 4 | 17 to 20 |
+| The same, 192 | | 22,000 to 39,000 | 24,000 to 33,000 | 0.12 | 0.2 | 0.12 | 0.04 | 2 to 5 | 6 to 9 |
+| Pipelined transfers, 48 | no more | 4,800 to 6,300 | 5,500 to 6,300 | 1.4 | 1.3 | 0.8 | 0.8 | 87 to 114 | 85 to 96 |
+| Interactive transfers, 48 | 1 for each statement but BEGIN and COMMIT | 3,100 to 3,300 | 2,300 to 3,100 | 2.6 | 4.9 | 1.7 | 1.9 | 160 to 177 | 201 to 262 |
+
+These reads were mostly of copies in memory. One that goes to another node now takes two round trips where it took one. Where the stores are spread over zones, a read waits for the nearest other zone.

@@ -13,4 +13,4 @@ of its eviction ([the design and its cost](../clocks-that-stop.md)).
 **Test.** `frozen_machines.rs` in the cluster tests. The simulator now checks every answer of SQL while a machine is frozen, and catches
 `answer_without_confirmation`, `neighbour_confirms` and `next_life_confirms`.
 
-**Not covered.** Two machines that are frozen at the same time may confirm each other.
+**Not covered.** Two machines that are frozen at the same time could confirm each other, which was [fixed later](frozen-nodes-confirmed-each-other.md).

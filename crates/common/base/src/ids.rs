@@ -171,19 +171,3 @@ impl fmt::Display for TransactionId {
         write!(formatter, "{}.{}", self.node, self.number)
     }
 }
-
-/// One running kernel, whose processes all freeze together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MachineId(pub u64);
-
-impl MachineId {
-    pub const UNKNOWN: MachineId = MachineId(0);
-
-    pub fn is_surely(self, other: MachineId) -> bool {
-        self == other && self != Self::UNKNOWN
-    }
-
-    pub fn is_surely_not(self, other: MachineId) -> bool {
-        self != other && self != Self::UNKNOWN && other != Self::UNKNOWN
-    }
-}

@@ -21,9 +21,7 @@ mod varint;
 pub use apart::apart;
 pub use footprint::{Footprint, keep_room_warm, keep_warm};
 pub use format::{Build, Format};
-pub use ids::{
-    ClusterId, Epoch, Incarnation, MachineId, PageId, StoreId, Timestamp, TransactionId, TreeId,
-};
+pub use ids::{ClusterId, Epoch, Incarnation, PageId, StoreId, Timestamp, TransactionId, TreeId};
 pub use increment::{Amount, Change, Edit, Edits, Guard, Increment};
 pub use key::{Key, KeyRange};
 pub use key_map::KeyMap;

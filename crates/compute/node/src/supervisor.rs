@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Duty, Member, View};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Incarnation, MachineId, Moment, StoreId, planted};
+use tidepool_base::{Incarnation, Moment, StoreId, planted};
 use tidepool_membership::{Death, LeaseClient, LeaseEvent, State};
 pub use tidepool_membership::{Identity, Observations, Probe, Strain};
 
@@ -105,11 +105,6 @@ impl Supervisor {
 
     pub fn lease_until(&self) -> Moment {
         self.lease.lease_until()
-    }
-
-    /// If so, the node can't be evicted while its `machine` is frozen.
-    pub fn shares_machine_with_voters(&self, machine: MachineId) -> bool {
-        self.lease.are_most_voters_on(machine)
     }
 
     /// For operators: why the node holds no lease, if it doesn't.

@@ -15,7 +15,7 @@ pub type SchemaVersion = u64;
 /// The most bytes of keys and rows that one commit may write.
 pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 
-/// When some input of a client came, by [`Engine::now`].
+/// When the first and the last of all came that some answers rest on, such as input or a lock, by [`Engine::now`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrivals {
     pub first: Moment,
@@ -37,7 +37,7 @@ pub trait Engine {
         Moment::ZERO
     }
 
-    /// [`Self::vouch`] trusts the clock. This waits for proof that the node was a member after that input had come, and so
+    /// [`Self::vouch`] trusts the clock. This waits for proof that the node was a member after all that had come, and so
     /// that what it vouched for was current. It costs a round trip, which all share, unless one has been made since.
     fn poll_confirmation(
         &self,

@@ -17,9 +17,9 @@ pub use tidepool_protocol::*;
 pub use tokio::time::Instant;
 pub use transaction::{
     Assignment, Courtesy, Decision, Definitions, DefinitionsMark, Delegation, Doubt, DrawingHabit,
-    EarlierWaits, EventBlock, Foresight, Gate, GuessHabit, IncrementHabit, Increments, Interrupt,
-    Isolation, Landing, Loan, LockUse, Locked, Mandate, PieceId, Prepared, Reading, Receipt,
-    RecordedEvent, RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction, TreeUse, Turn,
-    Verified, View, ViewAge, WriteMark, clean_up_after_writers, list_prepared, lock_at_any_width,
-    note_key, noted_tree, noted_writer,
+    EarlierWaits, EventBlock, Foresight, Gate, Grounds, GuessHabit, IncrementHabit, Increments,
+    Interrupt, Isolation, Landing, Loan, LockUse, Locked, Mandate, PieceId, Prepared, Reading,
+    Receipt, RecordedEvent, RehearsalHabit, Savepoint, Scanner, Script, Source, Transaction,
+    TreeUse, Turn, Verified, View, ViewAge, WriteMark, clean_up_after_writers, list_prepared,
+    lock_at_any_width, note_key, noted_tree, noted_writer,
 };

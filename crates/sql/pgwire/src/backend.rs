@@ -52,6 +52,8 @@ pub struct Output {
     statement_start: Cell<usize>,
     /// What was being sent when an interrupt came. It may begin within a message, and goes first.
     backlog: Cell<Vec<u8>>,
+    /// How much of the buffer has been confirmed.
+    confirmed_bytes: Cell<usize>,
     has_notice: Cell<bool>,
     /// The request that is being answered has done something that no rollback undoes.
     has_committed: Cell<bool>,
@@ -70,6 +72,7 @@ impl Output {
             buffer,
             statement_start,
             backlog,
+            confirmed_bytes: Cell::new(0),
             has_notice,
             has_committed,
             encoding,
@@ -117,7 +120,9 @@ impl Output {
 
     /// Between statements, where there is nothing to cancel.
     pub async fn send_answers(&self, _: Verified) -> Result<()> {
-        self.send_unless(|reason| reason == EngineError::Terminated).await
+        self.send_unless(|reason| reason == EngineError::Terminated).await?;
+        self.socket.confirmation.get().inspect(|it| it.note_answered());
+        Ok(())
     }
 
     /// Sends whole messages, after all that is unsent. If this future is dropped, the rest goes with the next output.
@@ -132,6 +137,8 @@ impl Output {
             buffer if buffer.is_empty() => *buffer = frames,
             buffer => buffer.extend(frames),
         }
+        // Unlike a query's rows, these tell how far the cluster has come.
+        self.start_statement();
         let all = self.take_unsent().await?;
         let mut rest = Rest(self, &all);
         self.write(&mut rest.1, |_| true).await
@@ -186,13 +193,19 @@ impl Output {
 
     /// Waits until what is unsent may go. If it fails, that is dropped, and the connection must end.
     pub async fn confirm(&self) -> Result<()> {
-        if let Some(confirmation) = self.socket.confirmation.get()
-            && !confirmation.lets_pass(&self.buffer.borrow())
-            && let Err(cause) = confirmation.wait().await
+        let Some(confirmation) = self.socket.confirmation.get() else { return Ok(()) };
+        if self.confirmed_bytes.get() == self.unsent_bytes() {
+            return Ok(());
+        }
+        let proof = confirmation.proof_for(&self.buffer.borrow());
+        if let Some(proof) = proof
+            && let Err(cause) = confirmation.wait(proof).await
         {
             self.statement_start.set(0);
+            self.confirmed_bytes.set(0);
             return Err(withdrawal(&self.buffer.take(), cause));
         }
+        self.confirmed_bytes.set(self.unsent_bytes());
         Ok(())
     }
 
@@ -200,6 +213,7 @@ impl Output {
     async fn take_unsent(&self) -> Result<Vec<u8>> {
         self.confirm().await?;
         self.statement_start.set(0);
+        self.confirmed_bytes.set(0);
         self.has_notice.set(false);
         let (backlog, buffer) = (self.backlog.take(), self.buffer.take());
         Ok(if backlog.is_empty() { buffer } else { [backlog, buffer].concat() })

@@ -1,65 +1,133 @@
-//! Holds a connection's output back until the node has proof that it was a member after the input came.
+//! Holds a connection's output back until the node has proof that it was a member after the output was made.
 //!
 //! The session has checked each answer against the lease, but a machine may be frozen with its clocks
-//! (`compute/node/src/confirmation/mod.rs`). Every byte that comes from a client is noted here, and every byte for it
-//! passes here. So no statement, error or login can go round.
+//! (`compute/node/src/confirmation/mod.rs`). A proof from after the request came is not enough: the request may then
+//! have waited, and have got a lock or a snapshot after the eviction. Every byte that comes from a client is noted
+//! here, and every byte for it passes here. So no statement, error or login can go round.
+//!
+//! | Output | Needs a proof from after |
+//! |---|---|
+//! | Refusals and formalities | nothing |
+//! | Descriptions, and errors that say only that the work was given up | the input |
+//! | All that ends in a logged commit | the input, and the commit is that proof |
+//! | More rows of a statement that has since only read at its snapshot | its earlier rows |
+//! | All else | it was made |
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use tidepool_txn::{Arrivals, Engine, EngineError};
+use tidepool_base::{Moment, planted};
+use tidepool_txn::{Arrivals, Engine, EngineError, Interrupt};
 use tidepool_types::{SqlError, SqlState};
 
 pub struct Confirmation {
     engine: Rc<dyn Engine>,
-    /// The input that no confirmation is known to have followed.
-    unconfirmed: Cell<Option<Arrivals>>,
-    /// Nothing that was made of that input is unsent.
+    /// The session's, for its grounds.
+    pub interrupt: OnceCell<Arc<Interrupt>>,
+    /// No unsent output was made before this.
+    since: Cell<Moment>,
+    /// The last input, unless a confirmation is known to have followed it.
+    unconfirmed_input: Cell<Option<Moment>>,
+    /// The count of the grounds when output of the running statement was last confirmed.
+    confirmed_grounds: Cell<Option<u64>>,
+    /// Nothing that was made of the input so far is unsent.
     is_answered: Cell<bool>,
+    rests_on_commit: Cell<bool>,
     /// Such a client takes any answer to mean that it still has them.
-    pub has_advisory_locks: Cell<bool>,
+    has_advisory_locks: Cell<bool>,
+}
+
+/// What a confirmation must have followed.
+#[derive(Clone, Copy)]
+pub enum Proof {
+    Input(Moment),
+    AllSoFar,
 }
 
 impl Confirmation {
     /// For a client whose first packet has been read.
     pub fn new(engine: Rc<dyn Engine>) -> Confirmation {
-        let (unconfirmed, is_answered, has_advisory_locks) = Default::default();
-        let confirmation = Confirmation { engine, unconfirmed, is_answered, has_advisory_locks };
-        confirmation.note_input();
-        confirmation
+        let now = engine.now();
+        Confirmation {
+            engine,
+            interrupt: OnceCell::new(),
+            since: now.into(),
+            unconfirmed_input: Some(now).into(),
+            confirmed_grounds: None.into(),
+            is_answered: false.into(),
+            rests_on_commit: false.into(),
+            has_advisory_locks: false.into(),
+        }
     }
 
     /// Comes after the reading.
     pub fn note_input(&self) {
-        let (last, is_answered) = (self.engine.now(), self.is_answered.take());
-        let first = self.unconfirmed.get().filter(|_| !is_answered).map_or(last, |it| it.first);
-        self.unconfirmed.set(Some(Arrivals { first, last }));
+        let now = self.engine.now();
+        if self.is_answered.get() {
+            self.since.set(now);
+        }
+        self.unconfirmed_input.set(Some(now));
+        self.note_work();
     }
 
-    /// More output is about to be made of the input so far.
+    /// More output is about to be made.
     pub fn note_work(&self) {
         self.is_answered.set(false);
+        self.rests_on_commit.set(false);
+        self.confirmed_grounds.set(None);
     }
 
-    /// Whether whole messages may go without [`Self::wait`].
-    pub fn lets_pass(&self, output: &[u8]) -> bool {
-        let is_harmless = |message| is_refusal(message) || is_formality(message);
-        let is_sign_of_life = || self.has_advisory_locks.get() && !messages(output).any(is_refusal);
-        let may_pass = self.unconfirmed.get().is_none()
-            || output.is_empty()
-            || messages(output).all(is_harmless) && !is_sign_of_life();
-        self.is_answered.set(may_pass);
-        may_pass
+    /// Between statements, before their output goes.
+    pub fn note_rest(&self, session: &tidepool_session::Session) {
+        self.has_advisory_locks.set(session.has_advisory_locks());
+        self.rests_on_commit.set(session.rests_on_logged_commit());
+    }
+
+    pub fn note_answered(&self) {
+        self.note_work();
+        self.is_answered.set(true);
+    }
+
+    /// `None` if these whole messages may go at once.
+    pub fn proof_for(&self, output: &[u8]) -> Option<Proof> {
+        let all = |is: fn(Message<'_>) -> bool| messages(output).all(is);
+        let is_sign_of_life = self.has_advisory_locks.get() && !messages(output).any(is_refusal);
+        if !is_sign_of_life && all(is_harmless) || self.has_only_read_on() && all(is_row) {
+            None
+        } else if self.rests_on_commit.get() && !self.is_answered.get()
+            || !is_sign_of_life && all(|it| is_harmless(it) || finds_nothing(it))
+            || planted!(proof_from_before_the_wait)
+        {
+            self.unconfirmed_input.get().map(Proof::Input)
+        } else {
+            Some(Proof::AllSoFar)
+        }
     }
 
     /// If it fails, none of the output may be sent.
-    pub async fn wait(&self) -> Result<(), EngineError> {
-        let Some(arrivals) = self.unconfirmed.get() else { return Ok(()) };
+    pub async fn wait(&self, proof: Proof) -> Result<(), EngineError> {
+        let (last, grounds) = match proof {
+            Proof::Input(arrival) => (arrival, None),
+            Proof::AllSoFar => (self.engine.now(), self.grounds()),
+        };
+        // What comes unasked, such as a notification, has only just been made.
+        let first = if self.is_answered.get() { last } else { self.since.get() };
+        let arrivals = Arrivals { first, last };
         poll_fn(|context| self.engine.poll_confirmation(arrivals, context)).await?;
         // A replication stream is read meanwhile.
-        self.unconfirmed.update(|latest| latest.filter(|it| *it != arrivals));
+        self.unconfirmed_input.update(|input| input.filter(|it| *it > last));
+        self.confirmed_grounds.set(grounds);
         Ok(())
+    }
+
+    fn grounds(&self) -> Option<u64> {
+        self.interrupt.get().map(|it| it.grounds.count())
+    }
+
+    fn has_only_read_on(&self) -> bool {
+        self.confirmed_grounds.get().is_some_and(|it| Some(it) == self.grounds())
     }
 }
 
@@ -89,6 +157,21 @@ fn messages(mut output: &[u8]) -> impl Iterator<Item = Message<'_>> {
 fn state_of((kind, body): Message<'_>) -> Option<&[u8]> {
     let mut fields = body.split(|&byte| byte == 0).filter(|_| kind == b'E');
     fields.find_map(|field| field.strip_prefix(b"C"))
+}
+
+fn is_harmless(message: Message<'_>) -> bool {
+    is_refusal(message) || is_formality(message)
+}
+
+/// Of a query or of a COPY. A long result would otherwise wait a round trip for each buffer.
+fn is_row(message: Message<'_>) -> bool {
+    matches!(message.0, b'D' | b'd')
+}
+
+/// It shows no row and grants no lock. So a statement that an outage has ended need not lose its connection too.
+fn finds_nothing(message: Message<'_>) -> bool {
+    matches!(message.0, b'T' | b't')
+        || matches!(state_of(message), Some(b"57014" | b"55P03" | b"40001" | b"40P01"))
 }
 
 /// It says only that the node could not serve. An evicted node must be able to say that.

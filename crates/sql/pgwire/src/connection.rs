@@ -87,6 +87,9 @@ type Farewell = Option<SqlError>;
 
 impl<'a> Connection<'a> {
     pub fn new(server: &'a Server, session: Session, input: Input, output: &'a Output) -> Self {
+        if let Some(confirmation) = output.socket.confirmation.get() {
+            confirmation.interrupt.get_or_init(|| session.interrupt().clone());
+        }
         Connection {
             server,
             session,
@@ -140,6 +143,7 @@ impl<'a> Connection<'a> {
     fn close(self) {
         self.output.retract_unfinished();
         self.session.retract_attempt();
+        self.output.socket.confirmation.get().inspect(|it| it.note_rest(&self.session));
     }
 
     /// Handles one message, or else waits for more.
@@ -304,9 +308,7 @@ impl<'a> Connection<'a> {
             }
         };
         self.owes_output = false;
-        if let Some(confirmation) = self.output.socket.confirmation.get() {
-            confirmation.has_advisory_locks.set(self.session.has_advisory_locks());
-        }
+        self.output.socket.confirmation.get().inspect(|it| it.note_rest(&self.session));
         self.output.confirm().await?;
         // A client that doesn't take its last answer is as idle as one that has.
         let sending = self.output.send_answers(verified);

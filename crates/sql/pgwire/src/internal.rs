@@ -11,6 +11,7 @@ use tidepool_session::{Client, Formats, Identity, Session};
 use tidepool_types::{Context, Result, Value};
 
 use crate::Worker;
+use crate::confirmation::Proof;
 use crate::demands::Demand;
 use crate::server::random_bytes;
 
@@ -34,7 +35,7 @@ impl Worker {
     ) -> Result<Option<Verifier>> {
         let confirmation = self.confirmation();
         let catalog = self.sessions.catalog_for_login().await?;
-        confirmation.wait().await?;
+        confirmation.wait(Proof::AllSoFar).await?;
         let database = catalog.database(ObjectId::FIRST_DATABASE).map_or(DATABASE, |it| &it.name);
         let demand = self.server.demand_of(
             &catalog,
@@ -84,7 +85,7 @@ impl Worker {
             session.run(&script, 0).await
         };
         let outcome = running.await;
-        confirmation.wait().await?;
+        confirmation.wait(Proof::AllSoFar).await?;
         outcome.map(|_| texts.0.take())
     }
 }

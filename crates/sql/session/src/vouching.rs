@@ -46,6 +46,11 @@ impl Session {
         self.advisory.holds_any()
     }
 
+    /// Whether it has done nothing in a transaction since a commit that was logged.
+    pub fn rests_on_logged_commit(&self) -> bool {
+        self.transaction.is_none() && self.interrupt().grounds.end_in_logged_commit()
+    }
+
     /// [`Self::vouch`] for an answer from the catalog, which may be given outside any transaction.
     pub fn vouch_for_catalog(&self) -> Result<()> {
         match self.transaction {

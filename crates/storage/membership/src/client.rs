@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidepool_base::control::{ControlCommand, ControlEvent, Member};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Build, Epoch, Incarnation, MachineId, Moment, StoreId, planted};
+use tidepool_base::{Build, Epoch, Incarnation, Moment, StoreId, planted};
 use tidepool_store_client::StoreMap;
 use tidepool_store_client::map::Version;
 
@@ -46,7 +46,6 @@ pub struct LeaseClient {
     unanswered: BTreeMap<StoreId, u32>,
     /// When each last answered soon enough for a lease.
     timely_answers: BTreeMap<StoreId, Moment>,
-    machines: BTreeMap<StoreId, MachineId>,
     /// Of the map that names those voters.
     map_version: Version,
     /// The newest that any keeper has sent.
@@ -110,7 +109,6 @@ impl LeaseClient {
             build: Build::default(),
             unanswered: voters(stores).map(|store| (store, MAX_UNANSWERED + 1)).collect(),
             timely_answers: BTreeMap::new(),
-            machines: BTreeMap::new(),
             map_version: 0,
             state: State::default(),
             phase: Phase::Outside(Outside::default()),
@@ -227,9 +225,6 @@ impl LeaseClient {
                 outside.on_probation_until = now + time_left.min(LONGEST_PROBATION);
                 outside.probes.is_strict = true;
             }
-            (Ok(Response::Whereabouts { voter, machine }), _) => {
-                self.machines.insert(voter, machine);
-            }
             (Ok(_), _) => {}
             (Err(_), _) => tracing::warn!("ignored a malformed answer from the control plane"),
         }
@@ -305,12 +300,6 @@ impl LeaseClient {
 
     pub fn is_on_probation(&self, now: Moment) -> bool {
         matches!(&self.phase, Phase::Outside(outside) if now < outside.on_probation_until)
-    }
-
-    /// Whether no quorum of the voters runs while that machine stands still.
-    pub fn are_most_voters_on(&self, machine: MachineId) -> bool {
-        let machines = self.unanswered.keys().filter_map(|voter| self.machines.get(voter));
-        machines.filter(|it| it.is_surely(machine)).count() > self.unanswered.len() / 2
     }
 
     pub fn lease_until(&self) -> Moment {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::Member;
 use tidepool_base::storage::Reach;
-use tidepool_base::{Build, Epoch, Incarnation, MachineId, Moment, StoreId, planted};
+use tidepool_base::{Build, Epoch, Incarnation, Moment, StoreId, planted};
 
 use crate::accusations::Accusations;
 use crate::appeals::Appeals;
@@ -54,7 +54,6 @@ pub struct LeaseReport {
 }
 
 pub struct Keeper {
-    machine: MachineId,
     state: State,
     grantor: Grantor,
     silences: Silences,
@@ -122,7 +121,6 @@ impl Keeper {
     /// A node that is silent for less than `tolerated_silence` is not evicted.
     pub fn new(me: StoreId, tolerated_silence: Duration) -> Keeper {
         Keeper {
-            machine: MachineId::UNKNOWN,
             state: State::default(),
             grantor: Grantor::new(me),
             silences: Silences::new(tolerated_silence),
@@ -135,11 +133,6 @@ impl Keeper {
             probation: Probation::default(),
             outputs: VecDeque::new(),
         }
-    }
-
-    /// It then tells the nodes where it runs.
-    pub fn on_machine(self, machine: MachineId) -> Keeper {
-        Keeper { machine, ..self }
     }
 
     /// The state if all of this store's log were committed, and who would then vote. Call it after any
@@ -223,11 +216,7 @@ impl Keeper {
             return tracing::warn!("ignored a malformed lease request");
         };
         let is_ours = request.cluster == self.state.cluster;
-        if self.audience.insert(caller, now).is_none() && self.machine != MachineId::UNKNOWN {
-            let whereabouts =
-                Response::Whereabouts { voter: self.grantor.me, machine: self.machine };
-            self.outputs.push_back(KeeperOutput::Send(caller, encode(&whereabouts)));
-        }
+        self.audience.insert(caller, now);
         let is_heeded = is_ours && self.leap.is_none();
         let is_behind = request.revision < self.state.revision || !is_ours;
         let news = is_behind.then(|| Response::State(self.state.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidepool_base::storage::Reach;
-use tidepool_base::{Build, ClusterId, Epoch, Incarnation, MachineId, StoreId};
+use tidepool_base::{Build, ClusterId, Epoch, Incarnation, StoreId};
 
 use crate::{Application, Electorate, Identity, Observations, State, Term};
 
@@ -75,9 +75,12 @@ pub(crate) enum Response {
     Appellants(Vec<Identity>),
     /// Answers an application from a node that has been flapping.
     Probation { time_left: Duration },
-    /// The first that a keeper says to each caller.
+    /// Only the keepers of 0.6 say it, and it is ignored.
     Whereabouts { voter: StoreId, machine: MachineId },
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MachineId(u64);
 
 /// One voter's part of a lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]

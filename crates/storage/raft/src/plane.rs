@@ -89,10 +89,7 @@ impl ControlPlane {
             peers: Peers::default(),
             raft: OnceLock::new(),
             state: watch::Sender::default(),
-            leases: Mutex::new(Leases::new(
-                Keeper::new(config.me, config.tolerated_silence)
-                    .on_machine(tidepool_net::this_machine()),
-            )),
+            leases: Mutex::new(Leases::new(Keeper::new(config.me, config.tolerated_silence))),
             waiting_for: Mutex::new("the other stores to answer".to_owned()),
             given_up: Mutex::new(None),
             config,

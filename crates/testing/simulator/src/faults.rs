@@ -334,14 +334,14 @@ impl Saboteur {
     }
 
     async fn freeze_clock(&mut self, victim: usize) {
-        // SQL's answers are promised to be right only while one machine at a time is frozen.
-        let takes_turns = |world: &mut World| {
-            world.shape.sql.is_some() && std::mem::replace(&mut world.sql.is_machine_frozen, true)
-        };
-        if self.world.with(takes_turns) {
-            return;
+        let mut machine = self.world.with(|world| world.machine_with(victim));
+        // A host may pause several machines.
+        if self.random.percent(40) {
+            let running = self.world.with(|world| world.running_nodes());
+            machine.extend(self.choose(Victims::Several, victim, running));
+            machine.sort_unstable();
+            machine.dedup();
         }
-        let machine = self.world.with(|world| world.machine_with(victim));
         self.world.with(|world| world.set_rates(&machine, 0));
         if self.random.percent(50) {
             self.world.with(|world| machine.iter().for_each(|&it| world.pause(Place::Node(it))));
@@ -351,9 +351,6 @@ impl Saboteur {
             self.cut(victim, Reach::Everyone).await;
             self.world.with(|world| world.set_rates(&machine, Clock::EXACT));
         }
-        // No lease is longer.
-        self.world.sleep(millis(1100)).await;
-        self.world.with(|world| world.sql.is_machine_frozen = false);
     }
 
     /// Its nodes hear their clients and each other before the news of their eviction.

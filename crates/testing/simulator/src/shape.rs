@@ -125,8 +125,8 @@ pub struct Workload {
 }
 
 impl Shape {
-    pub(crate) fn machine_of(&self, process: usize) -> tidepool_base::MachineId {
-        tidepool_base::MachineId((1 + process / self.nodes_per_machine) as u64)
+    pub(crate) fn machine_of(&self, process: usize) -> usize {
+        process / self.nodes_per_machine
     }
 
     /// Naming a stack changes nothing else that the seed draws, except for the faults of stores.

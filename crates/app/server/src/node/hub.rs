@@ -179,7 +179,6 @@ impl Shared {
     ) -> Shared {
         let mut switch = Switch::new(shards);
         switch.time_of_day.clock = Some(tidepool_pgwire::read_clock);
-        switch.confirmations.machine = tidepool_net::this_machine();
         let switch = Arc::new(switch);
         let bells = std::iter::repeat_with(Bell::default).take(shards).collect();
         Shared { outbox: Outbox::new(switch.clone(), relaying), switch, bells, reports }

@@ -124,8 +124,6 @@ impl Supervision {
             process.news_of_builds.notify_one();
         }
         process.clients.set_demoted(supervisor.is_demoted(now()));
-        let confirmations = &process.shared.switch.confirmations;
-        confirmations.note_voters(supervisor.shares_machine_with_voters(confirmations.machine));
         if has_notices {
             if let Some(me) = supervisor.incarnation() {
                 process.clients.sessions().set_incarnation(me);

@@ -1,41 +1,40 @@
-//! Proof that the node was still a member after a request had come, whatever its clock says.
+//! Proof that the node was still a member at some time, whatever its clock says.
 //!
 //! A machine may be frozen together with its clocks. Its node is evicted, and wakes with some of its lease left. To it,
 //! a request that was sent after the eviction looks just like one from before the freeze.
 //!
-//! **Invariant.** No answer leaves until the node is *confirmed* past the arrival of its request: something that it sent
-//! later has been answered by a party that would have known of an era without it. No commit that the node has missed
-//! can then be older than the request. The clock need only never run backwards.
+//! **Invariant.** No answer leaves until the node is *confirmed* past all that the answer rests on: something that it
+//! sent later has been answered by a quorum that would have known of an era without it. The clock need only never run
+//! backwards. A peer's word proves nothing, since the peer may have been frozen and evicted too.
 //!
-//! | Confirms | Because | It is asked for only that |
-//! |---|---|---|
-//! | A peer on another machine | `transport/guarantee.rs` | if there is one |
-//! | A quorum of a log's stores | an era opens only once the log is sealed | otherwise |
-//! | A renewal of the lease | its voters had no eviction in their logs | never, but it bounds each wait |
+//! | Confirms | Because |
+//! |---|---|
+//! | A question to the stores of a shard's log | an era opens only once the logs of all who are not in it are sealed |
+//! | A durable entry of such a log | the same |
+//! | A commit in the sequencer's log | the same, and a sequencer that is in that era takes no record from the node |
+//! | A renewal of the lease, which bounds each wait | its voters had no eviction in their logs |
 //!
-//! Nodes of one machine freeze together, so they confirm nothing to each other. They do if most voters are there too,
-//! since no one is then left to evict them. `journal/clocks-that-stop.md` has the costs.
+//! `journal/clocks-that-stop.md` has the costs.
 
 mod waiters;
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
-use tidepool_base::{Incarnation, MachineId, Moment, planted};
+use tidepool_base::Moment;
 
 pub use self::waiters::Waiters;
 use crate::transport::mailbox::Posted;
 use crate::transport::section::Kind;
 
 const NO_WAITER: u64 = u64::MAX;
+/// For the whole node. A question costs six writes, and with only one in flight an answer waits for half of it in vain.
+const MOST_QUESTIONS: u32 = 2;
+/// After this another may go all the same: the stores may be far, or the shard that has asked in a long step.
+const PATIENCE: Duration = Duration::from_millis(2);
 
 /// What the shards of a node share. The times are nanoseconds on its clock.
 pub struct Confirmations {
-    pub machine: MachineId,
-    shares_machine_with_voters: AtomicBool,
-    /// Of the present incarnation.
-    lease_until: AtomicU64,
-    /// The peer to ask, or zero for the stores.
-    guarantor: AtomicU32,
     progress: Progress,
     /// By shard, the least that `confirmed` must be for one of its answers to go.
     awaited: Box<[AtomicU64]>,
@@ -51,61 +50,14 @@ struct Progress {
     wanted: AtomicU64,
     /// When the last question was sent.
     asked: AtomicU64,
-    /// When the stores were asked, until they answer. A question costs six writes, so one is in flight at a time.
-    stores_asked: AtomicU64,
+    in_flight: AtomicU32,
 }
 
 impl Confirmations {
     pub(crate) fn new(shards: usize) -> Confirmations {
         Confirmations {
-            machine: MachineId::UNKNOWN,
-            shares_machine_with_voters: AtomicBool::new(false),
-            lease_until: AtomicU64::new(0),
-            guarantor: AtomicU32::new(0),
             progress: Progress::default(),
             awaited: (0..shards).map(|_| AtomicU64::new(NO_WAITER)).collect(),
-        }
-    }
-
-    /// See [`crate::Supervisor::shares_machine_with_voters`].
-    pub fn note_voters(&self, are_on_this_machine: bool) {
-        if self.shares_machine_with_voters.load(SeqCst) != are_on_this_machine {
-            self.shares_machine_with_voters.store(are_on_this_machine, SeqCst);
-        }
-    }
-
-    pub(crate) fn begin_life(&self) {
-        self.lease_until.store(0, SeqCst);
-        self.guarantor.store(0, SeqCst);
-        self.progress.stores_asked.store(0, SeqCst);
-    }
-
-    pub(crate) fn extend_lease(&self, until: Moment) {
-        self.lease_until.fetch_max(until.as_nanos(), SeqCst);
-    }
-
-    pub(crate) fn end_lease(&self, now: Moment) {
-        self.lease_until.fetch_min(now.as_nanos(), SeqCst);
-    }
-
-    pub(crate) fn has_lease(&self, now: Moment) -> bool {
-        now.as_nanos() < self.lease_until.load(SeqCst)
-    }
-
-    /// Whether the word of a peer on that machine counts.
-    pub(crate) fn trusts(&self, machine: MachineId) -> bool {
-        self.machine.is_surely_not(machine)
-            || self.shares_machine_with_voters.load(SeqCst)
-            || planted!(neighbour_confirms)
-    }
-
-    pub(crate) fn guarantor(&self) -> Option<Incarnation> {
-        Some(Incarnation(self.guarantor.load(SeqCst))).filter(|it| it.0 != 0)
-    }
-
-    pub(crate) fn choose(&self, guarantor: Option<Incarnation>) {
-        if self.guarantor() != guarantor {
-            self.guarantor.store(guarantor.unwrap_or_default().0, SeqCst);
         }
     }
 
@@ -129,40 +81,36 @@ impl Confirmations {
         }
     }
 
-    /// The latest arrival that waits, if no question has been sent since.
-    pub(crate) fn unasked(&self) -> Option<Moment> {
+    /// Whether some answer waits, and no question has been sent since it began to.
+    pub(crate) fn is_question_due(&self) -> bool {
         let Progress { confirmed, wanted, asked, .. } = &self.progress;
         let wanted = wanted.load(SeqCst);
-        let is_unasked = wanted > confirmed.load(SeqCst) && wanted > asked.load(SeqCst);
-        is_unasked.then(|| Moment::from_nanos(wanted - 1))
+        wanted > confirmed.load(SeqCst) && wanted > asked.load(SeqCst)
     }
 
-    pub(crate) fn note_question(&self, now: Moment) {
-        self.progress.asked.fetch_max(now.as_nanos(), SeqCst);
-    }
-
-    /// Whether the caller is the one to ask them.
-    pub(crate) fn begin_asking_stores(&self, now: Moment) -> bool {
-        let in_flight = &self.progress.stores_asked;
-        let is_free = in_flight.compare_exchange(0, now.as_nanos(), SeqCst, SeqCst).is_ok();
-        if is_free {
-            self.note_question(now);
+    /// Whether the caller is to ask. If not, whoever next finishes a question must see if one is due.
+    pub(crate) fn begin_question(&self, now: Moment) -> bool {
+        let Progress { asked, in_flight, .. } = &self.progress;
+        let is_overdue = now > Moment::from_nanos(asked.load(SeqCst)) + PATIENCE;
+        let add = |count| (count < MOST_QUESTIONS || is_overdue).then_some(count + 1);
+        let may_ask = self.is_question_due() && in_flight.fetch_update(SeqCst, SeqCst, add).is_ok();
+        if may_ask {
+            asked.fetch_max(now.as_nanos(), SeqCst);
         }
-        is_free
+        may_ask
     }
 
-    /// Returns when they were asked.
-    pub(crate) fn finish_asking_stores(&self) -> Moment {
-        Moment::from_nanos(self.progress.stores_asked.swap(0, SeqCst))
+    pub(crate) fn finish_question(&self) {
+        self.progress.in_flight.fetch_sub(1, SeqCst);
     }
 
-    fn want(&self, arrival: Moment) {
-        self.progress.wanted.fetch_max(arrival.as_nanos() + 1, SeqCst);
+    fn want(&self, time: Moment) {
+        self.progress.wanted.fetch_max(time.as_nanos() + 1, SeqCst);
     }
 
-    /// The shard must look at `confirmed` afterwards, and is told if that passes `arrival` later.
-    fn await_in(&self, shard: usize, arrival: Option<Moment>) {
-        let awaited = arrival.map_or(NO_WAITER, |it| it.as_nanos() + 1);
+    /// The shard must look at `confirmed` afterwards, and is told if that passes `time` later.
+    fn await_in(&self, shard: usize, time: Option<Moment>) {
+        let awaited = time.map_or(NO_WAITER, |it| it.as_nanos() + 1);
         if self.awaited[shard].load(SeqCst) != awaited {
             self.awaited[shard].store(awaited, SeqCst);
         }

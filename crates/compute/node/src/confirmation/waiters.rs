@@ -11,7 +11,7 @@ use crate::standing::{EVICTED, NO_LEASE};
 
 #[derive(Default)]
 pub struct Waiters {
-    /// In order of their last arrivals.
+    /// In order of their last times.
     queue: VecDeque<(Arrivals, Waker)>,
     last_life: PastLife,
     /// When the lives before that stopped answering.
@@ -25,7 +25,7 @@ struct PastLife {
 }
 
 impl Waiters {
-    /// `None` while the answers to input of those times must wait.
+    /// `None` while answers that were made between those times must wait.
     #[inline]
     pub fn judge(
         &self,

@@ -32,21 +32,24 @@ impl LiveShard {
 
     pub(super) fn ask_for_confirmation(&mut self, now: Moment) {
         let outbox = &mut self.services.outbox;
-        let switch = &outbox.messages.switch;
-        let is_sought = std::mem::take(&mut self.seeks_confirmation);
-        if !is_sought || switch.confirmations.unasked().is_none() {
-            return;
-        }
-        if switch.confirmations.guarantor().is_some() {
-            switch.hasten();
-        } else if switch.confirmations.begin_asking_stores(now) {
+        if std::mem::take(&mut self.seeks_confirmation)
+            && outbox.messages.switch.confirmations.begin_question(now)
+        {
+            self.questions.push_back(now);
             outbox.storage.push_back(StorageCommand::Confirm);
         }
     }
 
+    pub(super) fn forget_questions(&mut self) {
+        let confirmations = &self.services.outbox.messages.switch.confirmations;
+        self.questions.drain(..).for_each(|_| confirmations.finish_question());
+    }
+
+    /// If a later question has overtaken the oldest, its answer proves as much.
     pub(super) fn handle_confirmation_by_stores(&mut self) {
         let messages = &mut self.services.outbox.messages;
-        messages.confirm(messages.switch.confirmations.finish_asking_stores());
-        self.seeks_confirmation |= messages.switch.confirmations.unasked().is_some();
+        messages.confirm(self.questions.pop_front().expect("the stores were asked"));
+        messages.switch.confirmations.finish_question();
+        self.seeks_confirmation |= messages.switch.confirmations.is_question_due();
     }
 }

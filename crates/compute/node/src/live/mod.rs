@@ -9,6 +9,7 @@ mod mail;
 mod requests;
 mod status;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ pub struct LiveShard {
     trees_made: u64,
     /// Some answer has begun to wait for one since the last flush.
     seeks_confirmation: bool,
+    /// When it asked the stores for each confirmation that has yet to come.
+    questions: VecDeque<Moment>,
 }
 
 impl LiveShard {
@@ -81,6 +84,7 @@ impl LiveShard {
             mail: Mail::default(),
             trees_made: 0,
             seeks_confirmation: false,
+            questions: VecDeque::new(),
         }
     }
 
@@ -306,7 +310,6 @@ impl LiveShard {
         match event {
             ControlEvent::Lease { until } => {
                 shard.standing.lease_until = shard.standing.lease_until.max(until);
-                shard.outbox.messages.switch.confirmations.extend_lease(until);
                 self.transactions.offer_unvouched_replies(shard);
                 self.transactions.unpark(shard);
             }
@@ -322,7 +325,6 @@ impl LiveShard {
         self.services.advance(now);
         let standing = &mut self.services.standing;
         standing.lease_until = standing.lease_until.min(now);
-        self.switch().confirmations.end_lease(now);
     }
 
     /// While the stores are full, only what drops a tree commits.
@@ -379,7 +381,7 @@ impl LiveShard {
             self.enter(view);
         }
         self.continue_leaving();
-        // The peer that was to be asked may have gone.
+        // The questions in flight may be overdue.
         self.seeks_confirmation = true;
         self.flush(now);
         let outbox = &mut self.services.outbox;
@@ -422,6 +424,7 @@ impl LiveShard {
     /// Fails all transactions, for good. Their replies can still be collected.
     pub fn abandon(&mut self) {
         self.services.standing.is_abandoned = true;
+        self.forget_questions();
         self.switch().quit(self.services.outbox.messages.node);
         self.transactions.fail_all(&mut self.services, EVICTED);
     }

@@ -2,10 +2,10 @@
 //! transport that may lose frames. So a broken connection costs a resend and not a recovery.
 //!
 //! ```text
-//! frame = from:u32 to:u32 number:u64 acknowledged:u64 time_of_day:i64 distant_time:i64 made:u64 echo:u64 flags:u8 (section* | stamps machine:u64)
+//! frame = from:u32 to:u32 number:u64 acknowledged:u64 time_of_day:i64 distant_time:i64 flags:u8 (section* | stamps)
 //! ```
 //!
-//! `guarantee.rs` says what `made` and `echo` are for. A long section is cut into several frames, so there is no limit to its length.
+//! A long section is cut into several frames, so there is no limit to its length.
 //!
 //! A frame with no sections repeats the number of the last one sent. That is how a receiver finds
 //! that it has missed some, and nothing is ever resent on a mere timeout, when the peer may only
@@ -22,23 +22,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use tidepool_base::{Incarnation, MachineId, Moment};
+use tidepool_base::{Incarnation, Moment};
 use tidepool_cache::Urgency;
 use tidepool_membership::PeerReport;
 
-use crate::transport::guarantee::Guarantee;
 use crate::transport::stopwatch::Stopwatch;
 
-pub const HEADER_BYTES: usize = 57;
+pub const HEADER_BYTES: usize = 41;
 const TIME_OF_DAY_AT: usize = 24;
-const MADE_AT: usize = 40;
-const ECHO_AT: usize = 48;
 const IS_MISSING: u8 = 1;
 const IS_HURRIED: u8 = 2;
 /// Its last section goes on in the next frame.
 const IS_CONTINUED: u8 = 4;
 const IS_HEARTBEAT: u8 = 8;
-const WANTS_ECHO: u8 = 16;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// The most that may be sent and not acknowledged, unless it is a single frame.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -83,7 +79,7 @@ pub fn ends_of(mut frame: &[u8]) -> Option<(Incarnation, Incarnation)> {
 
 /// See `time_of_day.rs`.
 pub fn time_of_day_in(frame: &[u8]) -> Option<[i64; 2]> {
-    let mut times = frame.get(TIME_OF_DAY_AT..MADE_AT)?;
+    let mut times = frame.get(TIME_OF_DAY_AT..HEADER_BYTES - 1)?;
     Some([times.get_i64_le(), times.get_i64_le()])
 }
 
@@ -97,8 +93,6 @@ impl Frame {
 pub struct Channel {
     me: Incarnation,
     peer: Incarnation,
-    machine: MachineId,
-    pub guarantee: Guarantee,
     /// The frame being filled. It starts with room for the header.
     filling: Vec<u8>,
     /// For the next frames' headers.
@@ -140,27 +134,6 @@ impl Channel {
         Channel { me, peer, ..Channel::default() }
     }
 
-    pub fn on_machine(self, machine: MachineId) -> Channel {
-        Channel { machine, ..self }
-    }
-
-    /// Comes before [`Channel::receive`], so that no answer of the peer's is seen before the confirmation that it brings.
-    pub fn receive_echo(&mut self, frame: &[u8]) {
-        if let Some(mut echo) = frame.get(ECHO_AT..HEADER_BYTES) {
-            self.guarantee.hear_echo(Moment::from_nanos(echo.get_u64_le()));
-        }
-    }
-
-    /// For a frame that has come while this node may vouch for its sender.
-    pub fn echo(&mut self, frame: &[u8]) {
-        let Some(header) = frame.get(..HEADER_BYTES) else { return };
-        let made = Moment::from_nanos((&header[MADE_AT..]).get_u64_le());
-        self.guarantee.echo = self.guarantee.echo.max(made);
-        if header[HEADER_BYTES - 1] & WANTS_ECHO != 0 {
-            (self.guarantee.is_asked, self.is_urgent) = (true, true);
-        }
-    }
-
     /// Whether [`Channel::transmit`] should be called.
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
@@ -196,13 +169,8 @@ impl Channel {
         writer.put_u64_le(number);
         writer.put_u64_le(self.received);
         self.time_of_day.iter().for_each(|&time| writer.put_i64_le(time));
-        writer.put_u64_le(now.as_nanos());
-        writer.put_u64_le(self.guarantee.echo.as_nanos());
         let flag = |is_set, flag| if is_set { flag } else { 0 };
-        let asking = flag(self.guarantee.is_asking, WANTS_ECHO);
-        writer.put_u8(
-            flag(self.is_missing(now), IS_MISSING) | flag(self.is_hurried, IS_HURRIED) | asking,
-        );
+        writer.put_u8(flag(self.is_missing(now), IS_MISSING) | flag(self.is_hurried, IS_HURRIED));
         header
     }
 
@@ -262,15 +230,11 @@ impl Channel {
             });
         }
         let is_heartbeat = self.stopwatch.is_due(now);
-        let is_for_echo =
-            (self.guarantee.is_asking || self.guarantee.is_asked) && !self.is_missing(now);
         if is_heartbeat || !carries_fresh_header || self.transmitted < self.unacknowledged.len() {
             let mut header = self.header(self.acknowledged + self.transmitted as u64, now);
             let bytes = if is_heartbeat {
                 header[HEADER_BYTES - 1] |= IS_HEARTBEAT;
-                [&header[..], &self.stopwatch.stamps(now), &self.machine.0.to_le_bytes()]
-                    .concat()
-                    .into()
+                [&header[..], &self.stopwatch.stamps(now)].concat().into()
             } else {
                 Bytes::copy_from_slice(&header)
             };
@@ -278,11 +242,10 @@ impl Channel {
                 from: self.me,
                 to: self.peer,
                 bytes,
-                may_relay: is_for_echo && !is_heartbeat && now >= self.direct_until,
+                may_relay: false,
                 is_hurried: false,
             });
         }
-        (self.guarantee.is_asking, self.guarantee.is_asked) = (false, false);
         (self.is_hurried, self.peer_is_hurried) = (false, false);
         (self.is_urgent, self.last_sent, self.bytes_to_acknowledge) = (false, now, 0);
     }
@@ -305,10 +268,9 @@ impl Channel {
         (self.silence, self.is_heard) = (Duration::ZERO, true);
         self.stopwatch.count_frame(frame.len());
         if flags & IS_HEARTBEAT != 0
-            && let Some((stamps, mut rest)) = std::mem::take(&mut sections).split_first_chunk()
+            && let Some(stamps) = std::mem::take(&mut sections).first_chunk()
         {
             self.stopwatch.handle_stamps(*stamps, now);
-            self.guarantee.machine = MachineId(rest.try_get_u64_le().unwrap_or_default());
         }
         while self.acknowledged < acknowledged
             && let Some(done) = self.unacknowledged.pop_front()

@@ -9,7 +9,6 @@
 //! the two is no longer a member, and then it misses all later ones too.
 
 pub(crate) mod channel;
-mod guarantee;
 pub(crate) mod layout;
 pub(crate) mod mailbox;
 pub(crate) mod merge;

@@ -12,13 +12,12 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidepool_base::control::View;
-use tidepool_base::{Epoch, Incarnation, MachineId, Moment, planted};
+use tidepool_base::{Epoch, Incarnation, Moment, planted};
 use tidepool_cache::{SharedCopies, Urgency};
 use tidepool_membership::PeerReport;
 
 use crate::confirmation::Confirmations;
 use crate::transport::channel::{Channel, Frame, ends_of, time_of_day_in};
-use crate::transport::guarantee::PATIENCE;
 use crate::transport::mailbox::{Mailbox, Posted};
 use crate::transport::merge::{Merge, Part};
 use crate::transport::message::Message;
@@ -27,8 +26,6 @@ use crate::transport::time_of_day::TimeOfDay;
 
 /// Every shard passes its ticks on, and the channels need only some.
 const LEAST_TICK: Duration = Duration::from_millis(1);
-/// A peer is as good a guarantor as the nearest if it takes twice as long, and this.
-const NEARNESS: Duration = Duration::from_micros(500);
 /// Complaints about a peer come this often at least, and end with an eviction before they have lasted that long.
 const COMPLAINT_GAP: Duration = Duration::from_millis(500);
 const LASTING_COMPLAINT: Duration = Duration::from_secs(2);
@@ -50,7 +47,6 @@ pub struct Switch {
 struct Membership {
     node: Incarnation,
     is_member: bool,
-    machine: MachineId,
     /// If it has several shards.
     copies: Option<Arc<SharedCopies>>,
     /// The newest that any shard has entered.
@@ -75,8 +71,6 @@ struct Watch {
     last_tick: Moment,
     /// The first and the last of a run of complaints about peers.
     complaints: Option<(Moment, Moment)>,
-    /// Of the guarantor.
-    round_trip: Duration,
 }
 
 impl Membership {
@@ -90,7 +84,7 @@ impl Membership {
 
     fn add_peer(&mut self, node: Incarnation) {
         if let Err(index) = self.numbers.binary_search(&node) {
-            let channel = Mutex::new(Channel::new(self.node, node).on_machine(self.machine));
+            let channel = Mutex::new(Channel::new(self.node, node));
             self.numbers.insert(index, node);
             self.peers.insert(index, Peer { node, is_urgent: AtomicBool::new(false), channel });
         }
@@ -139,16 +133,11 @@ impl Switch {
         } else if !membership.is(to) {
         } else if let Some(peer) = membership.peer(from) {
             self.time_of_day.hear_frame(time_of_day_in(frame).unwrap_or_default());
+            if planted!(neighbour_confirms) {
+                self.confirmations.confirm(now, posted);
+            }
             // Posting under the channel's lock keeps the order, whichever threads read its links.
             self.with_channel(peer, |channel| {
-                channel.receive_echo(frame);
-                if self.confirmations.trusts(channel.guarantee.machine) {
-                    self.confirmations.confirm(channel.guarantee.echoed, posted);
-                }
-                let is_member = from <= membership.newest_member;
-                if is_member && self.confirmations.has_lease(now) {
-                    channel.echo(frame);
-                }
                 channel.receive(frame, now, |bytes| self.post(to, from, bytes, posted));
             });
         } else if from > membership.newest_member {
@@ -178,43 +167,13 @@ impl Switch {
         }
         self.is_hurried.store(false, SeqCst);
         let membership = self.membership.read();
-        let mut guarantor = self.guarantor_to_ask(now);
-        let ask = |channel: &mut Channel| {
-            channel.guarantee.ask(now);
-            self.confirmations.note_question(now);
-        };
         for peer in membership.peers.iter().filter(|peer| peer.is_urgent.load(SeqCst)) {
             let mut channel = peer.channel.lock();
             peer.is_urgent.store(false, SeqCst);
             if channel.is_urgent() {
-                // A frame that goes anyway takes the question along.
-                if guarantor.take_if(|it| *it == peer.node || channel.guarantee.is_near).is_some() {
-                    ask(&mut channel);
-                }
                 channel.transmit(now, &mut send);
             }
         }
-        if let Some(peer) = guarantor.and_then(|it| membership.peer(it)) {
-            let mut channel = peer.channel.lock();
-            channel.time_of_day = self.time_of_day.for_frame();
-            ask(&mut channel);
-            channel.transmit(now, &mut send);
-        }
-    }
-
-    /// Has [`Switch::transmit`] called, though no channel may be urgent.
-    pub(crate) fn hasten(&self) {
-        self.has_urgent.store(true, SeqCst);
-    }
-
-    /// If some answer waits for a question to be sent.
-    fn guarantor_to_ask(&self, now: Moment) -> Option<Incarnation> {
-        let (arrival, guarantor) = (self.confirmations.unasked()?, self.confirmations.guarantor()?);
-        // The request came to another thread, after this one had read the clock.
-        if now < arrival {
-            self.hasten();
-        }
-        Some(guarantor)
     }
 
     /// Makes urgent what has lingered, and heartbeats. It is for when no shard may be ticking.
@@ -235,35 +194,19 @@ impl Switch {
             return Vec::new();
         };
         let elapsed = now - std::mem::replace(&mut watch.last_tick, now);
-        let (near, mut nearest) =
-            (2 * watch.round_trip + NEARNESS, None::<(Duration, Incarnation)>);
         let is_suspect = |peer: &&Peer| {
             self.with_channel(peer, |channel| {
-                let round_trip = self.round_trip_as_guarantor(channel, now);
-                channel.guarantee.is_near = round_trip.is_some_and(|it| it <= near);
-                nearest = nearest.into_iter().chain(round_trip.map(|it| (it, peer.node))).min();
                 channel.review(now);
                 channel.count_silence(elapsed)
             })
         };
         let suspects: Vec<_> =
             self.membership.read().members().filter(is_suspect).map(|peer| peer.node).collect();
-        self.confirmations.choose(nearest.map(|(_, node)| node));
-        watch.round_trip = nearest.unwrap_or_default().0;
         if !suspects.is_empty() {
             let run = watch.complaints.filter(|(_, last)| now - *last < COMPLAINT_GAP);
             watch.complaints = Some((run.map_or(now, |(first, _)| first), now));
         }
         suspects
-    }
-
-    /// `None` for a peer that is not to be asked.
-    fn round_trip_as_guarantor(&self, channel: &Channel, now: Moment) -> Option<Duration> {
-        let guarantee = &channel.guarantee;
-        let is_fit = guarantee.echoed > Moment::ZERO
-            && !guarantee.is_overdue(now)
-            && self.confirmations.trusts(guarantee.machine);
-        is_fit.then(|| channel.report().round_trip.unwrap_or(PATIENCE))
     }
 
     /// For operators: while this lasts, next to no transaction can finish.
@@ -290,10 +233,7 @@ impl Switch {
         let mut membership = self.membership.write();
         if node > membership.node {
             let copies = (self.shard_count() > 1).then(Arc::default);
-            let machine = self.confirmations.machine;
-            *membership =
-                Membership { node, is_member: true, machine, copies, ..Membership::default() };
-            self.confirmations.begin_life();
+            *membership = Membership { node, is_member: true, copies, ..Membership::default() };
             self.mailboxes.iter().for_each(|mailbox| mailbox.reset(Some(node)));
         }
     }
@@ -561,21 +501,6 @@ mod tests {
         assert!(!leaver.confirm_delivery(&view));
         leaver.note_pong(Incarnation(5));
         assert!(leaver.confirm_delivery(&view));
-    }
-
-    #[test]
-    fn only_a_peer_that_has_a_lease_and_is_trusted_confirms() {
-        let is_confirmed = |has_lease: bool, is_trusted| {
-            let (shards, now) = (shards(), NOW + Duration::from_millis(1));
-            let (asker, peer) = (&shards[0], &shards[3]);
-            asker.switch.confirmations.note_voters(is_trusted);
-            peer.switch.confirmations.extend_lease(now + Duration::from_millis(has_lease.into()));
-            deliver(frames(asker, now), peer, now);
-            deliver(frames(peer, now), asker, now);
-            asker.switch.confirmations.confirmed() == now
-        };
-        assert!(is_confirmed(true, true));
-        assert!(!is_confirmed(false, true) && !is_confirmed(true, false));
     }
 
     #[test]

@@ -14,6 +14,7 @@ pub(super) struct Confirmations {
     /// While they are held up.
     waiters: Option<Vec<Waker>>,
     evicted_at: Moment,
+    confirmed_until: Option<Moment>,
 }
 
 impl Confirmations {
@@ -26,7 +27,9 @@ impl Confirmations {
         if let Some(waiters) = &mut self.waiters {
             waiters.push(waker.clone());
             Poll::Pending
-        } else if arrivals.first < self.evicted_at {
+        } else if arrivals.first < self.evicted_at
+            || self.confirmed_until.is_some_and(|it| arrivals.last > it)
+        {
             Poll::Ready(Err(EngineError::NotServing("it was evicted from the cluster")))
         } else {
             Poll::Ready(Ok(()))
@@ -46,6 +49,12 @@ impl MemoryEngine {
             confirmations.evicted_at = confirmations.read_clock();
         }
         confirmations.waiters.take().into_iter().flatten().for_each(Waker::wake);
+    }
+
+    /// As if the node were frozen and evicted now.
+    pub fn confirm_nothing_later(&self) {
+        let confirmations = &mut self.0.borrow_mut().confirmations;
+        confirmations.confirmed_until = Some(confirmations.read_clock());
     }
 
     pub fn is_confirmation_awaited(&self) -> bool {

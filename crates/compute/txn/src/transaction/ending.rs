@@ -218,7 +218,7 @@ impl Transaction {
         if !std::mem::replace(&mut state.ended, true) {
             state.failure.get_or_insert(EngineError::Cancelled);
             (state.buffer, state.attempt.midway, state.spill) = Default::default();
-            self.0.engine.end(self.0.id);
+            self.0.end(&state);
         }
     }
 }

@@ -27,6 +27,8 @@ pub struct Interrupt {
     detail: Mutex<Detail>,
     /// Counts the starts and the ends of requests that may wait for a lock, so it is odd in one.
     lock_waits: AtomicU64,
+    /// It is here since all the transactions of a connection share this.
+    pub grounds: super::Grounds,
 }
 
 #[derive(Debug, Default)]

@@ -18,6 +18,7 @@ mod following;
 mod foresight;
 mod forwarding;
 mod gate;
+mod grounds;
 mod guarded;
 mod guess;
 mod habit;
@@ -60,6 +61,7 @@ pub use draws::DrawingHabit;
 pub use events::{EventBlock, RecordedEvent};
 pub use foresight::{Foresight, Reading, Turn};
 pub use gate::{Definitions, DefinitionsMark, Gate, Source, Verified};
+pub use grounds::Grounds;
 pub use guess::GuessHabit;
 pub use habit::IncrementHabit;
 pub use identity::EarlierWaits;
@@ -121,6 +123,8 @@ struct State {
     redefinition: crate::Redefinition,
     /// Whether it has taken rows from the head of a queue.
     has_taken: bool,
+    /// Whether its last request was a commit with something to log, and has not failed.
+    has_asked_to_log: bool,
     /// Of the requests that other transactions have carried for it.
     carried_cost: Cost,
     views: Views,
@@ -155,6 +159,7 @@ impl Transaction {
         interrupt: Arc<Interrupt>,
     ) -> Result<Transaction> {
         let id = engine.begin()?;
+        interrupt.grounds.add();
         let state = RefCell::new(State { isolation, ..State::default() });
         let (slice, courtesy) = Default::default();
         Ok(Transaction(Rc::new(Shared { engine, id, interrupt, slice, courtesy, state })))
@@ -415,8 +420,18 @@ impl State {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        if !self.state.get_mut().ended {
-            self.engine.end(self.id);
+        if !self.state.borrow().ended {
+            self.end(&self.state.borrow());
         }
+    }
+}
+
+impl Shared {
+    fn end(&self, state: &State) {
+        // The commit of another, which it has outlived, proves nothing of its last steps.
+        if !state.has_asked_to_log {
+            self.interrupt.grounds.add();
+        }
+        self.engine.end(self.id);
     }
 }

@@ -162,12 +162,20 @@ impl Transaction {
             }
             other => other,
         };
+        interrupt.grounds.note_request(&request);
+        self.state().has_asked_to_log =
+            matches!(&request, Request::Commit(commit) if !commit.writes.is_empty());
         engine.submit(*id, request);
         Ok(Asking::Submitted { transaction: self, is_interruptible, may_wait, has_slept: false })
     }
 
     fn take_in(&self, reply: Result<Reply>, may_wait: bool) -> Result<Reply> {
         let interrupt = &self.0.interrupt;
+        let is_logged = matches!(reply, Ok(Reply::Committed)) && self.state().has_asked_to_log;
+        self.state().has_asked_to_log = is_logged;
+        if is_logged {
+            interrupt.grounds.note_logged_commit();
+        }
         let reply = reply.map(|reply| self.state().note_turns_in(reply));
         if may_wait {
             interrupt.toggle_lock_wait();

@@ -149,6 +149,7 @@ impl Transaction {
                 locking_paces: _,
                 table_locks: _,
                 has_taken: _,
+                has_asked_to_log: _,
                 has_spilled: _,
                 carried_cost: _,
                 failure: _,

@@ -1,4 +1,4 @@
-//! No answer leaves until the node has proof that it was a member after the request came.
+//! No answer leaves until the node has proof that it was a member after all that the answer rests on.
 
 use std::time::Duration;
 
@@ -93,4 +93,39 @@ fn later_input_does_not_vouch_for_what_was_made_of_earlier() {
     server.ask(|it| it.release_confirmations(true));
     let answers = client.sync().exchange();
     assert_eq!(Vec::from_iter(answers.iter().filter_map(describe)), ["FATAL 57P03"]);
+}
+
+/// What the waiter is told, if the node is confirmed only up to some time in its wait.
+fn told_after_a_wait(lock: &str, request: &str) -> Vec<String> {
+    let server = TestServer::start();
+    let (mut holder, mut waiter) = (server.connect(), server.connect());
+    holder.query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)").lines();
+    holder.query(lock).lines();
+    waiter.query(request).send();
+    eventually("it waits", || server.ask(MemoryEngine::waiting) == 1);
+    server.ask(MemoryEngine::confirm_nothing_later);
+    drop(holder);
+    waiter.lines()
+}
+
+#[test]
+fn what_follows_a_wait_needs_a_proof_from_after_it() {
+    const ADVISORY: &str = "SELECT pg_advisory_lock(1)";
+    let in_block =
+        "DO $$ BEGIN UPDATE t SET n = 1; COMMIT; PERFORM pg_advisory_xact_lock(1); END $$";
+    let amid_rows = "SELECT repeat('x', 1000), CASE WHEN i = 500 THEN pg_advisory_xact_lock(1) END
+        FROM generate_series(1, 1000) i";
+    for (request, last) in [(ADVISORY, "FATAL 57P01"), (in_block, "FATAL 08007")] {
+        assert_eq!(told_after_a_wait(ADVISORY, request), [last], "{request}");
+    }
+    let told = told_after_a_wait(ADVISORY, amid_rows);
+    assert!(told.len() <= 500 && told.ends_with(&["FATAL 57P03".into()]), "{} lines", told.len());
+}
+
+/// The engine confirms its own commits, which this one leaves out.
+#[test]
+fn a_logged_commit_asks_for_no_later_proof() {
+    let request = "SELECT FROM pg_advisory_xact_lock(1); UPDATE t SET n = 1";
+    let told = told_after_a_wait("SELECT pg_advisory_lock(1)", request);
+    assert_eq!(told.last().unwrap(), "UPDATE 1");
 }

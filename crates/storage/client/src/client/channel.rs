@@ -4,8 +4,8 @@
 //! the oldest call that the store still works on, which proves any loss before that. When replies
 //! stop, empty calls probe.
 //!
-//! Reads of pages go in calls of their own, with a window of their own. So they wait neither for a
-//! checkpoint's writes to be sent, nor for those to be synced.
+//! Reads of pages and confirmations go in calls of their own, with a window of their own. So they wait
+//! neither for writes to be sent, nor for those to be synced.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,7 +33,7 @@ const MAX_GATHERED_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Channel {
-    /// For reads of pages, and for all else.
+    /// For reads of pages and confirmations, and for all else.
     flows: [Flow; 2],
     page_size: PageSize,
     next_call: u64,
@@ -176,7 +176,8 @@ impl Flow {
 impl Channel {
     /// Returns whether it is to be sent as soon as the window allows.
     pub fn push(&mut self, ticket: Ticket, request: Request, may_wait: bool) -> bool {
-        let flow = &mut self.flows[usize::from(!matches!(request, Request::ReadPage { .. }))];
+        let only_reads = matches!(request, Request::ReadPage { .. } | Request::Confirm);
+        let flow = &mut self.flows[usize::from(!only_reads)];
         flow.queued_bytes += cost(&request);
         flow.is_gathering = may_wait
             && (flow.is_gathering || flow.queue.is_empty())

@@ -88,6 +88,8 @@ pub struct QuorumClient {
     /// By lane, then by slice.
     slices: [Vec<SliceState>; 2],
     own_log: OwnLog,
+    /// Those that the last confirmation did without. They are spared the next ones until a tick, which saves a third of the cost.
+    slow_to_confirm: Seats,
     tasks: FxHashMap<Ticket, Task>,
     broadcasts: BTreeMap<Ticket, Broadcast>,
     last_ticket: Ticket,
@@ -124,6 +126,7 @@ impl QuorumClient {
             last_log_read: Duration::ZERO,
             slices: Default::default(),
             own_log: OwnLog::default(),
+            slow_to_confirm: Seats::default(),
             tasks: FxHashMap::default(),
             broadcasts: BTreeMap::new(),
             last_ticket: OWN_LOG,
@@ -204,6 +207,7 @@ impl QuorumClient {
             self.tasks.shrink_to(2 * self.tasks.len());
         }
         self.slices.iter_mut().flatten().for_each(|state| state.tick(now));
+        self.slow_to_confirm = Seats::default();
         let mut tasks = std::mem::take(&mut self.tasks);
         let steps: Vec<(Ticket, Step)> = (tasks.iter_mut())
             .map(|(ticket, it)| (*ticket, it.operation.tick(&self.context(now, it.lane, it.slice))))
@@ -295,9 +299,14 @@ impl QuorumClient {
     }
 
     fn start(&mut self, lane: Lane, lot: Lot, operation: Operation) {
+        let ticket = self.add_task(lane, lot, operation);
+        self.ask_all(ticket);
+    }
+
+    fn add_task(&mut self, lane: Lane, lot: Lot, operation: Operation) -> Ticket {
         let (ticket, slice) = (self.next_ticket(), self.map().slice_of(lane, lot));
         self.tasks.insert(ticket, Task { lane, lot, slice, operation });
-        self.ask_all(ticket);
+        ticket
     }
 
     fn ask_all(&mut self, ticket: Ticket) {

@@ -50,6 +50,10 @@ impl Seats {
         Seats(std::array::from_fn(|each| each == seat))
     }
 
+    pub fn others(self) -> Seats {
+        Seats(self.0.map(|has| !has))
+    }
+
     pub fn has(self, seat: Seat) -> bool {
         self.0[seat]
     }
@@ -77,6 +81,7 @@ pub(super) enum Step {
 pub(super) enum Conclusion {
     Silent,
     Event(StorageEvent),
+    Confirmed { by: Seats },
     Settled { log: Incarnation, end: LogIndex },
 }
 
@@ -120,7 +125,7 @@ impl Operation {
             Operation::ReadLog(reading) => reading.tick(context),
             Operation::Seal(sealing) => sealing.tick(context),
             Operation::SetAside(setting) => setting.decide(context),
-            Operation::Notify(_) => Step::Wait,
+            Operation::Notify(notice) => notice.ask_the_rest(),
         }
     }
 
@@ -139,12 +144,23 @@ impl Operation {
 /// A request that a quorum has only to acknowledge.
 pub(super) struct Notice {
     request: Request,
+    unasked: Seats,
     done: Seats,
 }
 
 impl Notice {
     pub fn operation(request: Request) -> Operation {
-        Operation::Notify(Box::new(Notice { request, done: Seats::default() }))
+        Notice::sparing(request, Seats::default())
+    }
+
+    /// The `unasked` get it only if it is not done by the next tick.
+    pub fn sparing(request: Request, unasked: Seats) -> Operation {
+        Operation::Notify(Box::new(Notice { request, unasked, done: Seats::default() }))
+    }
+
+    fn ask_the_rest(&mut self) -> Step {
+        let rest = std::mem::take(&mut self.unasked);
+        if rest.count() > 0 { Step::Ask(rest) } else { Step::Wait }
     }
 
     fn handle(&mut self, context: &Context, seat: Seat, response: Response) -> Step {
@@ -153,7 +169,7 @@ impl Notice {
         }
         match self.done.count() >= context.quorum {
             true if self.request == Request::Confirm => {
-                Step::Finish(Conclusion::Event(StorageEvent::Confirmed))
+                Step::Finish(Conclusion::Confirmed { by: self.done })
             }
             true => Step::Finish(Conclusion::Silent),
             false => Step::Wait,

@@ -40,7 +40,9 @@ impl QuorumClient {
                 self.start(Lane::Log, Lot::of_log(self.me), setting);
             }
             StorageCommand::Confirm => {
-                self.start(Lane::Log, Lot::of_log(self.me), Notice::operation(Request::Confirm));
+                let notice = Notice::sparing(Request::Confirm, self.slow_to_confirm);
+                let ticket = self.add_task(Lane::Log, Lot::of_log(self.me), notice);
+                self.ask(ticket, self.slow_to_confirm.others());
             }
             StorageCommand::Trim { before } => {
                 if let Some(request) = self.own_log.trim(before) {
@@ -106,6 +108,10 @@ impl QuorumClient {
         match conclusion {
             Conclusion::Silent => {}
             Conclusion::Event(event) => self.events.push_back(event),
+            Conclusion::Confirmed { by } => {
+                self.slow_to_confirm = by.others();
+                self.events.push_back(StorageEvent::Confirmed);
+            }
             Conclusion::Settled { log, end } => {
                 let notice = Notice::operation(Request::Settle { log, end });
                 self.start(Lane::Log, Lot::of_log(log), notice);

@@ -160,3 +160,17 @@ fn trimming_frees_the_disk_even_beside_idle_logs() {
     assert_eq!(cluster.recover(3, 1), [entry]);
     assert_eq!(cluster.recover(3, 2).len(), 200);
 }
+
+/// After the first, the client asks only two of the stores at once.
+#[test]
+fn a_quorum_confirms_whichever_store_is_cut_off_until_the_log_is_sealed() {
+    let mut cluster = Cluster::new();
+    for store in cluster.stores() {
+        assert_eq!(cluster.ask(1, StorageCommand::Confirm), StorageEvent::Confirmed);
+        cluster.cut(node(1), &[store]);
+        assert_eq!(cluster.ask(1, StorageCommand::Confirm), StorageEvent::Confirmed);
+        cluster.heal();
+    }
+    cluster.recover(2, 1);
+    assert_eq!(cluster.ask(1, StorageCommand::Confirm), StorageEvent::Fenced);
+}

@@ -57,9 +57,7 @@ impl FullNode {
         let shards = random.between(1..=shape.most_threads) as u16;
         let name = Place::Node(process).to_string();
         let config = ShardConfig { node: shape.node.clone(), storage: shape.quorum };
-        let mut switch = Switch::new(shards.into());
-        switch.confirmations.machine = shape.machine_of(process);
-        let switch = Arc::new(switch);
+        let switch = Arc::new(Switch::new(shards.into()));
         let thread = |index| {
             let mut shard =
                 Shard::new(config.clone(), index, switch.clone(), Box::new(shape.pushdown()));

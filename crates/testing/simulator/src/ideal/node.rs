@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidepool_base::control::{ControlCommand, ControlEvent};
 use tidepool_base::storage::StorageEvent;
-use tidepool_base::{Incarnation, MachineId, Moment, Timestamp, TransactionId, TreeId};
+use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId};
 use tidepool_node::{Config, Frame, LiveShard, Posted, Switch, Waiters};
 use tidepool_txn::{
     Arrivals, Cost, EngineError, Pushdown, Reply, Request, SchemaVersion, TableLock,
@@ -28,7 +28,6 @@ pub struct IdealNode {
     config: Config,
     pushdown: fn() -> Box<dyn Pushdown>,
     process: usize,
-    machine: MachineId,
     unconfirmed: Waiters,
     attempt: u64,
     node: Option<LiveShard>,
@@ -49,7 +48,6 @@ impl IdealNode {
             config: shape.node.clone(),
             pushdown: shape.pushdown(),
             process,
-            machine: shape.machine_of(process),
             unconfirmed: Waiters::default(),
             attempt: seed,
             node: None,
@@ -75,8 +73,7 @@ impl IdealNode {
     fn handle_answer(&mut self, now: Moment, to: Incarnation, answer: Answer) {
         match (answer, self.node.as_mut().filter(|node| node.incarnation() == to)) {
             (Answer::Joined { attempt }, None) if attempt == self.attempt => {
-                let (config, mut switch) = (self.config.clone(), Switch::new(1));
-                switch.confirmations.machine = self.machine;
+                let (config, switch) = (self.config.clone(), Switch::new(1));
                 let pushdown = (self.pushdown)();
                 self.node =
                     Some(LiveShard::of_node(config, Arc::new(switch), to, 0, pushdown, now));

@@ -54,6 +54,7 @@ pub async fn outstay(world: Handle, process: usize) {
 }
 
 /// A session has a row lock when its machine is frozen, and asks for the row again when that wakes with its lease.
+/// Or else it then lets go, and another that has waited all along gets the row.
 pub async fn wake_frozen(world: Handle, process: usize) {
     let (machine, others) = world.with(|world| {
         let machine = world.machine_with(process);
@@ -64,7 +65,7 @@ pub async fn wake_frozen(world: Handle, process: usize) {
     else {
         return;
     };
-    let [mut reader, mut writer] = [process, other].map(|process| {
+    let [mut reader, mut waiter, mut writer] = [process, process, other].map(|process| {
         let mut client = Client::new(world.clone(), process);
         (client.is_patient, client.workload.fee_percent) = (true, 100);
         client
@@ -74,6 +75,20 @@ pub async fn wake_frozen(world: Handle, process: usize) {
         let collector = reader.workload.accounts as i64;
         reader.query("begin").await?;
         reader.account(sql(format!("{read} for share"), [collector])).await?;
+        let (has_waiter, released) = (reader.random.percent(50), Rc::new(Cell::new(None)));
+        if has_waiter {
+            let released = released.clone();
+            let wait = async move |waiter: &mut Client| {
+                waiter.query("begin").await?;
+                let asked = waiter.now();
+                let row = waiter.account(sql(format!("{read} for update"), [collector])).await?;
+                // A holder that has lost its lock meanwhile has not released it.
+                waiter.saw(released.get().unwrap_or(asked), Vec::from_iter(row), false);
+                waiter.query("rollback").await
+            };
+            world.spawn(None, async move { _ = waiter.attempt(wait).await });
+            world.sleep(millis(100)).await;
+        }
         let routes = world.with(|world| {
             world.set_rates(&machine, 0);
             world.cut_machine(&machine)
@@ -91,6 +106,10 @@ pub async fn wake_frozen(world: Handle, process: usize) {
         await_eviction(&world, me).await;
         writer.attempt(async |it| it.work(Job::Transfer(Style::Pipeline)).await).await;
         is_written.set(true);
+        if has_waiter {
+            released.set(Some(reader.now()));
+            return reader.query("rollback").await;
+        }
         let asked = reader.now();
         let again = reader.account(sql(read, [collector])).await?;
         reader.saw(asked, Vec::from_iter(again), false);

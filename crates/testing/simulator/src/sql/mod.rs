@@ -46,7 +46,6 @@ pub struct Sql {
     listeners: BTreeMap<usize, UnboundedSender<DuplexStream>>,
     /// The sessions that wait for a reply of their node.
     pub wakers: FxHashMap<TransactionId, Waker>,
-    pub is_machine_frozen: bool,
     /// By process and thread.
     pub post_wakers: std::collections::BTreeMap<(usize, usize), Waker>,
     /// What each client is waiting for, by its number.
