@@ -23,6 +23,11 @@ Every question to a node opens a link, so it costs three round trips before any 
 **A wrong guess.** That reading side by side was the whole fix. With that alone, the tester's script ended 29 s behind in one run and 10 s in the next. A trace showed that the restarted backup had waited 12 s for its
 predecessor's silence, since its own round trips did not count as time. And a batch's commits took 5 s under the one lock.
 
+## One run
+
+Transfers at about 11,000 a second on three nodes, 5 ms between servers, with a debug build on four cores of a crowded machine. The backup was away for 75 s, and a node was killed meanwhile: the longest wait was 1.0 s.
+The backup had caught up 10 s after its start, took 620 MB at most, and a moment of the outage passed `restore --dry-run`. A run with 60 stores and a sixth of the clients caught up in 8 s, and `tidepool check` then took 5 s.
+
 ## What is left
 
 At 100 ms a segment takes about 7 s, nearly all in round trips, so such a backup stays 8 to 15 s behind. None of this has run at 150,000 transfers a second, or with 204 stores.
