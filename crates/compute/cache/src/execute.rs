@@ -105,7 +105,6 @@ impl PageCache {
         let outbox = &mut self.site.outbox;
         let (mut admitted, mut unblocked) = (None, Vec::new());
         let (mut changed_at, mut has_waiter) = (None, false);
-        let is_clearance = matches!(operation.action, Action::Clear { .. });
 
         match operation.action {
             Action::ReadNewest { ref key } if !locks.has_writer(key) => admitted = Some(operation),
@@ -340,13 +339,8 @@ impl PageCache {
         }
         traces.written_at = traces.written_at.max(changed_at.flatten().unwrap_or_default());
 
-        if !is_clearance {
-            // The holder that it has asked about has gone, and whoever has come since may only be guessing.
-            let must_ask_again = |it: &mut Operation| {
-                matches!(it.action, Action::Lock { want: Want { outwaits_ended: true, .. }, .. })
-                    && locks.blockers_of(it).next().is_some()
-            };
-            unblocked.extract_if(.., must_ask_again).for_each(|it| outbox.requeue(it));
+        for operation in unblocked.extract_if(.., |it| locks.must_ask_again(it, page)) {
+            outbox.requeue(operation);
         }
         let mut takers = Vec::new();
         for operation in admitted.into_iter().chain(unblocked) {

@@ -47,6 +47,9 @@ pub struct LockTable {
     taken: Option<Box<(KeyRange, LockMode)>>,
     #[serde(skip)]
     hoards: Hoards,
+    /// The holders that have told a waiting lock or taker that they stay. Any other may only be guessing.
+    #[serde(skip)]
+    confirmed: BTreeSet<(Sight, TransactionId)>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -630,7 +633,7 @@ impl LockTable {
     }
 
     /// The holders in the way of a lock, whose releases or installs will come.
-    pub fn blockers_of(&self, operation: &Operation) -> impl Iterator<Item = TransactionId> {
+    fn blockers_of(&self, operation: &Operation) -> impl Iterator<Item = TransactionId> {
         let Operation { transaction, action: Action::Lock { key, want, .. }, .. } = operation
         else {
             unreachable!("it is a lock")
@@ -664,6 +667,46 @@ impl LockTable {
             return self.admit(operation, matters, outbox);
         }
         Some(operation)
+    }
+
+    /// For an operation that has heard of all the holders that it met. Says whether it is about to call a row busy for one that has come
+    /// since, and so must ask that one too.
+    pub fn must_ask_again(&mut self, operation: &mut Operation, page: &Page) -> bool {
+        let is_unasked = |confirmed: &BTreeSet<_>, sight, holder: TransactionId| {
+            !holder.is_prepared() && !confirmed.contains(&(sight, holder))
+        };
+        let (sight, meets_newcomer) = match operation.action {
+            Action::Lock { want: Want { outwaits_ended: true, .. }, .. } => {
+                let sight = operation.read_set().1;
+                let mut blockers = self.blockers_of(operation).peekable();
+                let is_busy = blockers.peek().is_some();
+                (sight, is_busy && blockers.all(|it| is_unasked(&self.confirmed, sight, it)))
+            }
+            Action::LockFirst { mode, rounds_left, .. } => {
+                let (sight, leaf) = (operation.read_set().1, page.leaf().expect("it is on a leaf"));
+                let passed = self.passed_by(operation, page);
+                let is_doubtful = |(key, row): (&Key, &RowLocks)| {
+                    let mut blockers =
+                        row.granted().filter(|it| it.mode.conflicts_with(mode)).peekable();
+                    let may_guess = |it: &Holder| {
+                        !it.only_takes
+                            && it.transaction != operation.transaction
+                            && is_unasked(&self.confirmed, sight, it.transaction)
+                    };
+                    blockers.peek().is_some()
+                        && blockers.all(may_guess)
+                        && leaf.newest(key).0.is_some()
+                };
+                (sight, rounds_left > 0 && self.locks.rows.range(&passed).any(is_doubtful))
+            }
+            _ => return false,
+        };
+        if let Action::LockFirst { rounds_left, .. } = &mut operation.action {
+            *rounds_left -= u8::from(meets_newcomer);
+        }
+        let from = (sight, TransactionId::default());
+        self.confirmed.extract_if(from.., |it| it.0 == sight).for_each(drop);
+        meets_newcomer
     }
 
     /// The keys that an [`Action::LockFirst`] would look at before the last row that it takes.
@@ -774,6 +817,10 @@ impl LockTable {
         {
             return Some(operation);
         }
+        if self.readers.is_empty() {
+            // Those who had asked may have left in a split.
+            self.confirmed.clear();
+        }
         let (range, sight) = operation.read_set();
         let (reader, page, mut own_locks) = (operation.transaction, operation.page, 0);
         let matters = |it: &&Holder| {
@@ -817,6 +864,9 @@ impl LockTable {
         outbox: &mut Outbox,
     ) -> Vec<Operation> {
         let due = self.readers.cleared_by(transaction, sight);
+        if matches!(sight, Sight::EndedBefore(..)) && !due.is_empty() {
+            self.confirmed.insert((sight, transaction));
+        }
         self.readers.strike(transaction, due, |key| self.locks.rows.get(key), outbox)
     }
 

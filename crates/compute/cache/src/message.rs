@@ -102,6 +102,8 @@ pub enum Action {
         snapshot: Timestamp,
         /// See [`Want::outwaits_ended`].
         outwaits_ended: bool,
+        /// How often it may yet ask those who have come to its rows while it asked others.
+        rounds_left: u8,
     },
     /// Ends the wait of a `Lock`, if it is waiting when this arrives.
     Cancel {

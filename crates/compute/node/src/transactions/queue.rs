@@ -9,6 +9,9 @@ use crate::services::Services;
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work};
 
+/// Among many hot rows, some would have a new holder after every round.
+const MOST_ROUNDS: u8 = 32;
+
 #[derive(Clone, Copy)]
 pub struct Queue {
     tree: TreeId,
@@ -58,8 +61,15 @@ impl Transaction {
             snapshot,
         };
         self.work = Work::Taking(taking);
-        let action =
-            Action::LockFirst { range, mode, count, pick, snapshot, outwaits_ended: has_learnt };
+        let action = Action::LockFirst {
+            range,
+            mode,
+            count,
+            pick,
+            snapshot,
+            outwaits_ended: has_learnt,
+            rounds_left: MOST_ROUNDS,
+        };
         shard.cache.submit(self.id, ticket, tree, None, action);
     }
 
