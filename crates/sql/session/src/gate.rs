@@ -150,6 +150,12 @@ impl Session {
         Ok(())
     }
 
+    /// For a statement of the client's that has ended, well or not.
+    pub(crate) fn count_statement(&mut self) {
+        self.attempt.count_statement();
+        self.transaction.iter().for_each(Transaction::note_answer);
+    }
+
     /// The way out, within a statement: see [`Transaction::make_final`].
     pub(crate) async fn make_final(&mut self) -> Result<Verified> {
         let verified = self.gate.make_final(self.transaction.as_ref()).await?;

@@ -217,7 +217,7 @@ impl Session {
         let (alarm, size) = (self.alarm.clone(), self.weigh_portal(name, &portal));
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
         let outcome = outcome.and_then(|it| self.check_portal_growth(&portal, size).map(|()| it));
-        self.attempt.count_statement();
+        self.count_statement();
         self.block.must_commit = !self.block.is_in_block() && portal.prepared().parsed.runs_alone();
         match (&outcome, self.block.phase) {
             (_, Phase::Idle) | (Err(_), Phase::Implicit) => {}

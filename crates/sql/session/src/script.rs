@@ -125,7 +125,7 @@ impl Session {
         });
         let (step, before) = (&script.steps[index], self.tally());
         let outcome = self.alarm.clone().watch(pin!(self.run_step(step, &script.text))).await;
-        self.attempt.count_statement();
+        self.count_statement();
         if outcome.is_ok() && !step.statement.parsed.only_releases() {
             self.check_growth(before)?;
         }

@@ -166,12 +166,16 @@ fn a_second_run_does_not_show_the_advisory_lock_of_the_first() {
         "CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance int);
          INSERT INTO accounts VALUES (1, 'ann', 100); CREATE TABLE rates AS SELECT 5 percent;
          CREATE FUNCTION rate() RETURNS int STABLE LANGUAGE plpgsql AS
-           'BEGIN RETURN (SELECT percent FROM rates); END'",
+           'BEGIN RETURN (SELECT percent FROM rates); END';
+         CREATE FUNCTION pay() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+           PERFORM pg_advisory_xact_lock(id) FROM accounts;
+           UPDATE accounts SET balance = rate() WHERE name = 'ann';
+         END $$",
     );
     run(&mut other, &format!("BEGIN; UPDATE accounts SET id = 2; {}", REBUILDS[0].1));
-    let request = "BEGIN; SELECT pg_advisory_xact_lock(id) FROM accounts;
-                   UPDATE accounts SET balance = rate() WHERE name = 'ann'";
-    assert_eq!(answer_after_waiting(&mut teller, request, &mut other).last().unwrap(), "UPDATE 1");
+    let answer = answer_after_waiting(&mut teller, "BEGIN; SELECT pay()", &mut other);
+    assert_eq!(answer.last().unwrap(), "SELECT 1");
+    assert_eq!(value(&mut teller, "SELECT balance FROM accounts"), "5");
     let shown = "SELECT array_agg(objid) FROM pg_locks WHERE locktype = 'advisory'";
     assert_eq!(value(&mut other, shown), "{2}");
 }

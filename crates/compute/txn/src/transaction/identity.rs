@@ -142,7 +142,6 @@ impl Transaction {
     #[inline]
     pub fn end_waits_after(&self, EarlierWaits(earlier): EarlierWaits) {
         let State { awaited: AwaitedRows { all, past, .. }, attempt, .. } = &mut *self.state();
-        attempt.waits.note_end_of_statement();
         if !all.is_empty() {
             let may_run_again = attempt.gate.as_ref().is_some_and(|gate| gate.can_rerun());
             past.extend(all.extract_if(.., |it| !earlier.contains(it)).filter(|_| may_run_again));

@@ -41,7 +41,7 @@ pub(super) struct Waits {
     is_unrepeatable: bool,
     /// It has taken the time, or drawn a value. A second run would do that only after any later wait.
     is_dated: bool,
-    /// A statement that has ended has learnt such a thing.
+    /// A statement of its client that has ended has learnt such a thing.
     has_unrepeatable_answer: bool,
     /// It has waited for a lock after that, for long enough to be seen.
     is_past_an_answer: bool,
@@ -114,10 +114,6 @@ impl Waits {
 
     pub fn note_unrepeatable(&mut self) {
         self.is_unrepeatable = true;
-    }
-
-    pub fn note_end_of_statement(&mut self) {
-        self.has_unrepeatable_answer = self.is_unrepeatable;
     }
 
     /// Whether it could go on assuming after a wait for a lock that it asked for now.
@@ -217,6 +213,12 @@ impl Transaction {
     /// Whether a second run would go on from a wait of this one, and so must not seem to have begun after that.
     pub fn has_assumed_after_wait(&self) -> bool {
         self.state().attempt.waits.has_assumed() && self.is_unverified()
+    }
+
+    /// Call this when one of the client's statements has ended.
+    pub fn note_answer(&self) {
+        let waits = &mut self.state().attempt.waits;
+        waits.has_unrepeatable_answer = waits.is_unrepeatable;
     }
 
     /// Whether a second run from the rerun point could give an earlier statement another answer, which came during a later one's wait.
