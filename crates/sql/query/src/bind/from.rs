@@ -508,7 +508,8 @@ impl<'a> Binder<'a> {
             _ => None,
         };
         let node = inlined.unwrap_or_else(|| Kind::Functions { calls, ordinality: slot }.over([]));
-        let node = self.add_query(&own_name, alias, Query { node, columns }, None)?;
+        let query = self.kept_for_outer_rows(&own_name, Query { node, columns });
+        let node = self.add_query(&own_name, alias, query, None)?;
         let item = self.level().items.last_mut().ok_or_else(syntax::malformed)?;
         (item.is_scalar, item.result_row) = (is_scalar, result_row);
         self.note_item_of(ItemKind::Function, location, &origins);

@@ -336,6 +336,26 @@ impl Binder<'_> {
         Ok(Query { node: node.projected(copies), columns })
     }
 
+    /// Has a volatile function in FROM that reads no row run once, however many outer rows or rounds of a recursion read it.
+    pub(super) fn kept_for_outer_rows(&mut self, name: &str, query: Query) -> Query {
+        let mut outer = self.levels.iter().rev().skip(1);
+        let may_repeat = outer.any(|it| !it.items.is_empty() || !it.ctes.is_empty());
+        if !may_repeat
+            || !query.node.is_volatile()
+            || query.node.outer_slots().into_iter().next().is_some()
+        {
+            return query;
+        }
+        let (Query { node, mut columns }, id) = (query, self.ctes.len());
+        let outputs = slots_of(&columns);
+        self.ctes.push(Cte { name: name.into(), node, outputs, readers: 1, ..Cte::default() });
+        for column in &mut columns {
+            column.value.expr = Expr::Slot(self.new_slot(&column.name));
+        }
+        let node = Kind::ReadCte { id, outputs: slots_of(&columns), outer: Vec::new() }.over([]);
+        Query { node: Kind::With { ids: vec![id], is_volatile: true }.over([node]), columns }
+    }
+
     /// Reads the CTE of this name, if there is one.
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<Query>> {
         let found = self.visible_levels().flat_map(|level| &level.ctes).find(|it| it.name == name);
