@@ -11,8 +11,17 @@ use crate::definitions::Changes;
 use crate::stored::{self, OBJECTS, SHARED};
 use crate::{Catalog, Errand, Object, ObjectId};
 
-/// They lack the roles.
+/// Only [the shared one](Self::shared) has the roles.
+#[derive(Clone)]
 pub struct ReplayedCatalogs(BTreeMap<ObjectId, Arc<Catalog>>);
+
+/// Of a cluster that has stored nothing.
+impl Default for ReplayedCatalogs {
+    fn default() -> ReplayedCatalogs {
+        let shared = catalog_of(SHARED, stored::built_in().filter(Object::is_shared));
+        ReplayedCatalogs([(SHARED, shared)].into())
+    }
+}
 
 impl ReplayedCatalogs {
     pub async fn load(errand: &Errand, snapshot: Timestamp) -> Result<ReplayedCatalogs> {
@@ -32,6 +41,20 @@ impl ReplayedCatalogs {
         self.0.get(&database)
     }
 
+    pub fn shared(&self) -> &Arc<Catalog> {
+        &self.0[&SHARED]
+    }
+
+    /// The database and the object whose definition is stored there.
+    pub fn defined_by(row: &RowKey) -> Option<(ObjectId, ObjectId)> {
+        stored::subject_of(&row.key).filter(|it| stored::row_key(it.0, it.1) == *row)
+    }
+
+    /// The inverse of [`Self::defined_by`].
+    pub fn row_of(database: ObjectId, id: ObjectId) -> RowKey {
+        stored::row_key(database, id)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Arc<Catalog>> {
         self.0.values()
     }
@@ -43,10 +66,7 @@ impl ReplayedCatalogs {
     ) -> Result<()> {
         let mut changes = BTreeMap::<ObjectId, Changes>::new();
         for (row, change) in writes.filter(|(row, _)| row.tree == OBJECTS) {
-            let subject = stored::subject_of(&row.key);
-            let Some((home, id)) = subject.filter(|it| stored::row_key(it.0, it.1) == *row) else {
-                continue;
-            };
+            let Some((home, id)) = ReplayedCatalogs::defined_by(row) else { continue };
             let object = if let Change::Put(row) = change { stored::decode(row)? } else { None };
             changes.entry(home).or_default().insert(id, object);
         }
@@ -55,7 +75,7 @@ impl ReplayedCatalogs {
             let catalog = self.0.entry(home).or_insert_with(first);
             *catalog = Arc::new(catalog.with_stored(changes));
         }
-        let living = Vec::from_iter(self.0[&SHARED].databases().map(|it| it.id));
+        let living = Vec::from_iter(self.shared().databases().map(|it| it.id));
         self.0.retain(|home, _| *home == SHARED || living.contains(home));
         Ok(())
     }

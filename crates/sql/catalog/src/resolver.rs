@@ -116,7 +116,7 @@ impl Catalog {
         path.names.iter().find(counts).is_some_and(|name| is_temporary(name))
     }
 
-    fn usable_schemas(&self, path: &SearchPath) -> impl Iterator<Item = ObjectId> {
+    pub(crate) fn usable_schemas(&self, path: &SearchPath) -> impl Iterator<Item = ObjectId> {
         path.names.iter().filter_map(|name| self.schema_in_path(path, name))
     }
 

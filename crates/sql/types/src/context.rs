@@ -11,7 +11,7 @@ use crate::{Allowance, Oid, PatternCache, Result, SqlError, Text, TimeZone, Type
 
 /// Enough for a function with all its arguments.
 const MAX_NAME_BYTES: usize = 64 << 10;
-const FIRST_DEFINED_OID: Oid = 16384;
+pub const FIRST_DEFINED_OID: Oid = 16384;
 
 /// A connection keeps one and updates it. The default will do for immutable functions.
 #[derive(Clone, Default)]

@@ -48,7 +48,7 @@ pub use builtin::collation::check_locale;
 pub use builtin::hash::{is_hashable_for_partitions, partition_hash};
 pub use builtin::listed_functions;
 pub use cast::{Cast, CastContext};
-pub use context::{Context, ObjectNames};
+pub use context::{Context, FIRST_DEFINED_OID, ObjectNames};
 pub use datetime::{
     DateStyle, FieldOrder, IntervalStyle, Styles, TimeZone, load_time_zones, time_zones_now,
     timestamp_from_unix_micros,

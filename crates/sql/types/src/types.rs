@@ -763,6 +763,12 @@ impl Type {
         )
     }
 
+    /// Whether a value has a `regclass` or one of its kin at any depth.
+    pub fn names_objects(&self) -> bool {
+        let of = self.element().unwrap_or(self);
+        of.is_object_name() || of.fields().unwrap_or_default().iter().any(|it| it.1.names_objects())
+    }
+
     /// Whether it has `=` and `<`, and so can be sorted, grouped and indexed.
     pub fn is_comparable(&self) -> bool {
         match self {

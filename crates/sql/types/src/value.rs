@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::datetime::SECOND;
-use crate::{Array, Boxed, EnumLabel, Json, Network, Numeric, Oid, RecordType, Result, SqlError};
+use crate::{
+    Array, Boxed, EnumLabel, Json, Network, Numeric, Oid, RecordType, Result, SqlError, Type,
+};
 
 /// A string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
@@ -102,6 +104,25 @@ impl Value {
     /// A `regclass` or one of its kin.
     pub fn object(oid: Oid, name: impl Into<Text>) -> Value {
         Value::Object(Arc::new(ObjectName { oid, name: name.into() }))
+    }
+
+    /// Gives each `regclass` and its kin in it, at any depth, the name that `name_of` has for its type and itself.
+    pub fn rename_objects(&mut self, of: &Type, name_of: &impl Fn(&Type, &ObjectName) -> Text) {
+        match self {
+            Value::Object(object) => *self = Value::object(object.oid, name_of(of, object)),
+            Value::Array(array) if let Some(of) = of.element().filter(|it| it.names_objects()) => {
+                Arc::make_mut(array)
+                    .elements
+                    .iter_mut()
+                    .for_each(|it| it.rename_objects(of, name_of))
+            }
+            Value::Record(record) if of.names_objects() => {
+                let fields =
+                    Arc::make_mut(record).values.iter_mut().zip(of.fields().unwrap_or_default());
+                fields.for_each(|(value, (_, of))| value.rename_objects(of, name_of));
+            }
+            _ => {}
+        }
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! The change feed's state, and the writers' side of it. `sql/feed/README.md` has the whole.
 
+mod naming;
 mod recording;
 mod relation;
 
@@ -11,6 +12,7 @@ use tidepool_base::{Change, Field, Fields, Key, Row, Timestamp, TreeId};
 use tidepool_txn::{EngineError, Premise, RowKey, TableLock, Write};
 use tidepool_types::{Result, sql_error};
 
+pub use self::naming::name_in_full;
 pub(crate) use self::recording::Following;
 pub use self::recording::{FeedEvent, Followed, FollowedTables, feed_lock};
 pub use self::relation::{FeedAttribute, FeedName, FeedRelation, FeedRoute};

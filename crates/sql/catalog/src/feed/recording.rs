@@ -6,6 +6,7 @@
 //! **Invariant.** A row's writers go by publications in the order of their commits, or the feed would show one and skip the next. A change of
 //! publications waits for no writer. So a writer asks once it has the row, and if it only assumes or shares that, the answer is a premise.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -14,7 +15,9 @@ use tidepool_base::{Edits, Increment, Row, TransactionId};
 use tidepool_txn::{RowKey, SchemaVersion, Source, TableLock, Transaction};
 use tidepool_types::{Result, Value, bail};
 
-use super::{FEED_ANNOUNCEMENT, FeedRelation, FeedState, Scope, Truncation, begin_recording};
+use super::{
+    FEED_ANNOUNCEMENT, FeedRelation, FeedState, Scope, Truncation, begin_recording, name_in_full,
+};
 use crate::{
     Catalog, CatalogCache, CatalogSession, Errand, ObjectId, ReplicaIdentity, Table, stored,
 };
@@ -56,21 +59,45 @@ impl FeedEvent {
 }
 
 /// A table whose changes must be recorded, as it is now.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Followed {
     description: Arc<[u8]>,
     /// `None` for REPLICA IDENTITY FULL.
     identity: Option<Vec<u16>>,
+    /// If its rows name objects.
+    #[serde(skip)]
+    names: Option<Arc<Catalog>>,
+}
+
+impl PartialEq for Followed {
+    fn eq(&self, other: &Followed) -> bool {
+        (&self.description, &self.identity) == (&other.description, &other.identity)
+    }
 }
 
 impl Followed {
-    fn of(table: &Table, scope: Scope, catalog: &Catalog) -> Option<Followed> {
+    fn of(table: &Table, scope: Scope, catalog: &Arc<Catalog>) -> Option<Followed> {
         let table = catalog.table(table.id).map_or(table, |newest| newest);
         let is_full = table.annotations.replica_identity == ReplicaIdentity::Full;
         scope.has(catalog, table).then(|| Followed {
             description: FeedRelation::describe(catalog, table).into(),
             identity: (!is_full).then(|| table.identity_columns().unwrap_or_default()),
+            names: table.names_objects().then(|| catalog.clone()),
         })
+    }
+
+    /// A worker lacks the names that its leader has given.
+    pub fn suits_workers(&self) -> bool {
+        self.names.is_none()
+    }
+
+    fn with_present_names<'a>(&self, table: &Table, row: &'a [Value]) -> Cow<'a, [Value]> {
+        let Some(catalog) = &self.names else { return row.into() };
+        let mut row = row.to_vec();
+        for (value, column) in row.iter_mut().zip(&table.columns) {
+            name_in_full(value, &column.data_type, &[catalog]);
+        }
+        row.into()
     }
 
     /// Comes right after the write.
@@ -81,6 +108,8 @@ impl Followed {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
+        let rows = [old, new].map(|row| row.map(|row| self.with_present_names(table, row)));
+        let [old, new] = rows.each_ref().map(Option::as_deref);
         let event = match (old.map(|old| self.identity_of(table, old)).transpose()?, new) {
             (None, Some(new)) => FeedEvent::Insert(table.encode_row(new)?),
             (Some(old), Some(new)) => {
@@ -90,11 +119,7 @@ impl Followed {
             (Some(old), None) => FeedEvent::Delete(old),
             (None, None) => unreachable!("a write has a row"),
         };
-        self.record_event(transaction, &event)
-    }
-
-    pub fn record_event(&self, transaction: &Transaction, event: &FeedEvent) -> Result<()> {
-        Ok(transaction.record(Some(self.description.clone()), stored::encode(event))?)
+        Ok(transaction.record(Some(self.description.clone()), stored::encode(&event))?)
     }
 
     fn identity_of(&self, table: &Table, row: &[Value]) -> Result<Row> {
@@ -165,6 +190,9 @@ impl CatalogSession {
             && (self.following.borrow().is_lent || self.feed_scope(transaction).await?.is_some());
         if !may_be_followed {
             return Ok(transaction.increment(at, increment, is_declared).await?);
+        } else if table.names_objects() {
+            // Only a writer that has the row can name them.
+            return Ok(false);
         }
         let expects_event = self.followed(transaction, table).await?.is_some();
         let describe = async |earlier, edits| {

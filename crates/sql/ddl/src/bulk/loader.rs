@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Key, Row, TreeId};
 use tidepool_catalog::{
-    Catalog, FeedEvent, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
+    Catalog, ForeignKey, InUse, Object, Partition, PartitionBound, Table, Upkeep,
 };
 use tidepool_query::{Duty, Event, Spool, TableLayout};
 use tidepool_txn::{EngineError, Isolation, LockMode, MAX_TRANSACTION_BYTES, RowKey};
@@ -329,7 +329,9 @@ impl Loader {
         if let Some(followed) = ddl.session.followed(&ddl.transaction, &now).await? {
             for (_, row) in self.runs.0[0].sorted() {
                 ddl.transaction.breathe().await?;
-                followed.record_event(&ddl.transaction, &FeedEvent::Insert(row.into()))?;
+                let mut values = Vec::new();
+                now.decode_row(row, &mut values)?;
+                followed.record(&ddl.transaction, &now, None, Some(&values))?;
             }
         }
         self.table = now;

@@ -113,7 +113,7 @@ impl PgOutput {
             if !is_sent {
                 continue;
             }
-            attribute.column.decode_into(field, &mut self.value)?;
+            table.decode(&attribute.column, field, &mut self.value)?;
             if self.value.is_null() || is_old && !table.own_name().identity_columns.contains(&at) {
                 body.push(b'n');
                 continue;

@@ -3,9 +3,10 @@
 use std::rc::Rc;
 use std::sync::OnceLock;
 
-use tidepool_catalog::{Access, Event, FeedName, FeedRelation, FeedRoute, Table, Viewer};
+use tidepool_base::Field;
+use tidepool_catalog::{Access, Column, Event, FeedName, FeedRelation, FeedRoute, Table, Viewer};
 use tidepool_query::{Environment, Expression, Purpose};
-use tidepool_types::{Context, Result, Type, bail};
+use tidepool_types::{Context, Result, Type, Value, bail};
 
 use super::{Options, RowChange};
 use crate::Plugin;
@@ -22,6 +23,8 @@ pub(super) struct Shown {
     pub description: OnceLock<Result<Vec<u8>>>,
     /// Only for the filters.
     table: Table,
+    /// If its rows name objects.
+    viewer: Option<Viewer>,
 }
 
 impl Shown {
@@ -37,6 +40,7 @@ impl Shown {
         let mut table =
             Table::new(own.id, Default::default(), own.name.clone(), Default::default(), access);
         table.columns.extend(relation.columns.iter().map(|it| it.column.clone()));
+        let namer = table.names_objects().then(|| viewer.clone());
         if options.plugin == Plugin::TestDecoding {
             let (is_sent, filters) = (
                 table.columns.iter().map(|it| !it.dropped).collect(),
@@ -49,6 +53,7 @@ impl Shown {
                 filters,
                 description: OnceLock::new(),
                 table,
+                viewer: namer,
             }));
         }
 
@@ -83,7 +88,28 @@ impl Shown {
                 filters.push(None);
             }
         }
-        Ok(Some(Shown { relation, height, is_sent, filters, description: OnceLock::new(), table }))
+        Ok(Some(Shown {
+            relation,
+            height,
+            is_sent,
+            filters,
+            description: OnceLock::new(),
+            table,
+            viewer: namer,
+        }))
+    }
+
+    pub fn decode(
+        &self,
+        column: &Column,
+        field: Option<Field<'_>>,
+        value: &mut Value,
+    ) -> Result<()> {
+        column.decode_into(field, value)?;
+        if let Some(viewer) = &self.viewer {
+            viewer.shorten_names(value, &column.data_type);
+        }
+        Ok(())
     }
 
     pub fn own_name(&self) -> &FeedName {

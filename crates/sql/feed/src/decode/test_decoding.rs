@@ -40,7 +40,8 @@ fn row_text(table: &Shown, row: &[u8], is_old: bool, context: &Context) -> Resul
     let (mut fields, mut text) = (Fields::of(row), String::new());
     for (at, FeedAttribute { column, type_id, type_name, .. }) in (0..).zip(&table.relation.columns)
     {
-        let value = column.decode(fields.next())?;
+        let mut value = Value::Null;
+        table.decode(column, fields.next(), &mut value)?;
         if column.dropped
             || is_old && (value.is_null() || !table.own_name().identity_columns.contains(&at))
         {

@@ -201,7 +201,7 @@ impl Binder<'_> {
                 }
                 Err(error) if !cast.reads_somewhere(&literal) => return Err(error),
                 _ if let Some(reading) = &self.environment.reading
-                    && needs_no_names(&cast.to) =>
+                    && !cast.to.names_objects() =>
                 {
                     known = reading.read(&literal, &cast)?
                 }
@@ -336,12 +336,6 @@ impl Binder<'_> {
         self.check_collation_of_key(&value)?;
         Ok(value)
     }
-}
-
-/// Whether its values can be read without the catalog.
-fn needs_no_names(of: &Type) -> bool {
-    let of = of.element().unwrap_or(of);
-    !of.is_object_name() && of.fields().unwrap_or_default().iter().all(|it| needs_no_names(&it.1))
 }
 
 pub fn require_comparable(of: &Type, sorted: bool) -> Result<(), SqlError> {

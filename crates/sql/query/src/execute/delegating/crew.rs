@@ -77,6 +77,9 @@ impl Crew {
             return Ok(None);
         }
         let followed = followed_in(&layout, host).await?;
+        if !followed.values().flatten().all(|it| it.suits_workers()) {
+            return Ok(None);
+        }
         let (brief, count) = (
             (program, &run.parameters, mandate, &followed),
             host.parallelism().workers.min(MOST_WORKERS),
