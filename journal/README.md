@@ -251,6 +251,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Catching up from the spool](catching-up.md)
 - [Swapping two sites' roles](switchover.md)
 - [Closing a site that another has replaced](closing-a-replaced-site.md)
+- [Listing what a failover has lost](listing-lost-commits.md)
 - [Undoing one mistake](undoing-one-mistake.md)
 - [Three contracts in place of one format](three-contracts.md)
 - [Rolling out another build](rollout.md)

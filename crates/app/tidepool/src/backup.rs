@@ -155,16 +155,19 @@ impl StepDown {
 #[derive(Args)]
 pub struct LostCommits {
     #[command(flatten)]
+    options: tidepool_backup::LostOptions,
+    #[command(flatten)]
     cluster: Whereabouts,
 }
 
 impl LostCommits {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut output = BufWriter::new(io::stdout().lock());
-        block_on(tidepool_backup::lost_commits(self.cluster.find()?, |line| {
-            writeln!(output, "{line}")
-        }))?;
+        let print = |line| writeln!(output, "{line}");
+        let outcome =
+            block_on(tidepool_backup::lost_commits(self.cluster.find()?, &self.options, print));
         output.flush()?;
+        outcome?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -69,6 +69,7 @@ mod lock_ends;
 mod locks_in_turn;
 mod login_rules;
 mod logins;
+mod lost_commits;
 mod meanings;
 mod migration_pairs;
 mod migrations;

@@ -247,6 +247,17 @@ pub enum Error {
     NotDeposed,
     #[error("the spool has not kept this site's last commits. Compare its tables with the other's")]
     NotKept,
+    #[error("the list is not complete: {0} of its lines say what is `missing`")]
+    Incomplete(usize),
+    #[error(
+        "the list is not complete: {0} of its lines say what is `missing`. That is in the repository, which \
+         can't be read. See --from and --key-file"
+    )]
+    IncompleteWithoutPast(usize, #[source] Box<Error>),
+    #[error("this site has not noted where its repository is")]
+    PlaceUnknown,
+    #[error("{0} no longer has the tables as they were at the failover")]
+    NoPast(String),
     #[error(
         "{0:?} is no name of a table. Write TABLE, SCHEMA.TABLE or DATABASE.SCHEMA.TABLE, as in SQL"
     )]

@@ -49,7 +49,7 @@ mod volume;
 use std::num::NonZeroUsize;
 
 pub use error::Error;
-pub use lost::lost_commits;
+pub use lost::{LostOptions, lost_commits};
 pub use restore::{RestoreOptions, restore};
 pub use roles::News;
 pub use standby::{PromoteOptions, Promoted, StandbyOptions, promote, standby};

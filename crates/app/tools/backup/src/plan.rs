@@ -178,6 +178,16 @@ impl Plan {
     }
 
     pub async fn check(archive: &Archive, goal: Goal, tables: &Selection) -> Result<Plan, Error> {
+        let choose = |catalog: &Changes| tables.trees_in(catalog);
+        Plan::check_trees(archive, goal, (!tables.is_all()).then_some(choose)).await
+    }
+
+    /// For all trees, or for those that are chosen by the catalog at the goal.
+    pub async fn check_trees(
+        archive: &Archive,
+        goal: Goal,
+        choose: Option<impl FnOnce(&Changes) -> Result<BTreeSet<TreeId>, Error>>,
+    ) -> Result<Plan, Error> {
         let (series, (newest_incarnation, catalog, trees, blueprints, coverage, history)) =
             (archive.series(goal.series.clone()), Default::default());
         let mut plan = Plan {
@@ -195,7 +205,7 @@ impl Plan {
             selected: None,
         };
         let Manifest { base, row_files, .. } = plan.goal.manifest;
-        let contents = match tables.is_all() {
+        let contents = match choose.is_none() {
             true => Contents::default(),
             false => plan.series.read::<(Manifest, Contents)>(File::Manifest { base }).await?.1,
         };
@@ -241,8 +251,8 @@ impl Plan {
             progress.inc(1);
         }
         drop(segments);
-        if !tables.is_all() {
-            let trees = tables.trees_in(&catalog)?;
+        if let Some(choose) = choose {
+            let trees = choose(&catalog)?;
             let rest =
                 &contents.files_of(row_files, |tree| trees.contains(&tree)) - &plan.row_files;
             progress.inc_length(rest.len() as u64);

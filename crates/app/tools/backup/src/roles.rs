@@ -188,7 +188,10 @@ impl Site<'_> {
                 }
                 _ => {
                     tracing::error!("another has taken over; closing this site for good");
-                    let closed = vec![(standby_mark(), Change::Put(closed_mark()))];
+                    let closed = vec![
+                        (standby_mark(), Change::Put(closed_mark())),
+                        crate::lost::note_of_place(archive),
+                    ];
                     target
                         .advance(&State { turn, stage: Stage::Deposed { series, through } }, closed)
                         .await?;
