@@ -155,7 +155,7 @@ impl CatalogCache {
 
     /// At [`Self::last_seen`], with no count of references to change.
     #[inline]
-    pub(crate) fn look<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
+    pub fn look<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
         look(&self.catalog.borrow())
     }
 

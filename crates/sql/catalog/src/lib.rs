@@ -83,7 +83,7 @@ pub use errand::{Errand, unless_interrupted};
 pub use feed::{
     FEED_ANNOUNCEMENT, FeedAttribute, FeedEvent, FeedKey, FeedName, FeedRelation, FeedRoute,
     FeedRow, FeedState, Followed, FollowedTables, Scope, Truncation, begin_recording,
-    database_exists, feed_lock, name_in_full,
+    database_exists, feed_lock, name_in_full, names_of_roles,
 };
 pub use garbage::{collect_garbage, entry as garbage_entry, listed_tree};
 pub use inventory::{

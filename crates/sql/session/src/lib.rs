@@ -18,6 +18,7 @@ mod control;
 mod cursor;
 mod definitions;
 mod dispatch;
+mod fence;
 mod functions;
 mod gate;
 mod input;

@@ -574,11 +574,12 @@ impl Host for Session {
         }
         self.block.has_writer |= plan.writes();
         self.calls.runs_over_hidden_rows += u64::from(plan.hides_rows());
-        if plan.writes_lasting()
-            && let Err(error) =
-                self.block.refuse_if_read_only(crate::dispatch::writing_command(plan))
-        {
-            return Clearance::refused(error);
+        if plan.writes_lasting() {
+            let command = crate::dispatch::writing_command(plan);
+            let allowed = self.block.refuse_if_read_only(command);
+            if let Err(error) = allowed.and_then(|()| self.refuse_if_fenced_off(command)) {
+                return Clearance::refused(error);
+            }
         }
         self.audit_plan(plan, parameters)
     }
@@ -615,7 +616,7 @@ impl Host for Session {
     }
 
     fn is_read_only(&self) -> bool {
-        self.block.modes.read_only || self.calls.is_sealed
+        self.block.modes.read_only || self.calls.is_sealed || self.is_fenced_off()
     }
 
     fn current_setting(&self, name: &str) -> Result<String> {

@@ -169,8 +169,12 @@ impl Session {
             NodeEnum::LockStmt(_) | NodeEnum::ConstraintsSetStmt(_) => self.begin(None).await?,
             NodeEnum::VacuumStmt(_) => self.begin_query(&prepared.parsed).await?,
             _ => {
-                self.block.refuse_if_read_only(&first_words(prepared.parsed.text()))?;
+                let command = first_words(prepared.parsed.text());
+                self.block.refuse_if_read_only(&command)?;
                 self.begin_query(&prepared.parsed).await?;
+                if !crate::fence::is_about_the_cluster(node) {
+                    self.refuse_if_fenced_off(&command)?;
+                }
             }
         }
         let run = async |it: &mut Session| it.run_definition(prepared, node, caller).await;
@@ -234,6 +238,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.block.refuse_if_read_only("CREATE TABLE AS")?;
         self.begin_query(&prepared.parsed).await?;
+        self.refuse_if_fenced_off("CREATE TABLE AS")?;
         let mut fresh = None;
         let plan = loop {
             let current: &Prepared = fresh.as_deref().unwrap_or(prepared);

@@ -194,7 +194,7 @@ impl Process {
             ),
             (
                 crate::status::STOPPED_WAYS_BACK,
-                "Those whose slot is lost, or not read.",
+                "Those whose slot is lost, gone, or not read.",
                 stopped_ways_back,
             ),
             (crate::status::WAY_BACK_LAG, "How far the hindmost way back is behind.", way_back_lag),

@@ -95,3 +95,57 @@ fn postgresql_still_follows_after_accepting_loss_has_failed() {
     it.target(PAY);
     eventually("it follows", || it.source("SELECT count(*) FROM payments") == ["1"]);
 }
+
+fn assert_refuses(mut superuser: Client, statements: &[&str]) {
+    for sql in statements {
+        rows(&mut superuser, "BEGIN READ WRITE; SET LOCAL session_replication_role = replica");
+        assert_eq!(sqlstate(&mut superuser, sql), "25006", "{sql}");
+        rows(&mut superuser, "ROLLBACK");
+    }
+}
+
+const ROWS: [&str; 4] =
+    [PAY, "DELETE FROM payments", "TRUNCATE payments", "CREATE TABLE kept AS SELECT 1"];
+const DEFINITIONS: [&str; 5] = [
+    "CREATE TABLE later (id int)",
+    "DROP TABLE drafts",
+    "ALTER TABLE payments ALTER amount TYPE bigint USING amount * 100",
+    "ALTER SEQUENCE payments_id_seq RESTART",
+    "GRANT SELECT ON payments TO app",
+];
+
+#[test]
+fn a_closed_source_takes_no_definition_and_no_replicas_write() {
+    on_both(PAYMENTS, |it| {
+        succeed(&mut it.import(CUT_OVER));
+        assert_refuses(it.postgres.connect("postgres"), &[&ROWS[..], &DEFINITIONS].concat());
+        it.change_source("CREATE TEMP TABLE report AS TABLE payments; DROP TABLE report");
+        it.change_source(moving::REOPEN);
+        it.source(&DEFINITIONS.join("; "));
+        it.source("DROP SCHEMA tidepool_fence CASCADE");
+        assert_eq!(it.source("SELECT count(*) FROM pg_event_trigger"), ["0"]);
+    });
+}
+
+#[test]
+fn a_follower_takes_only_definitions_and_a_closed_tidepool_nothing() {
+    on_both(PAYMENTS, |it| {
+        let it = with_a_way_back(it);
+        let migration = "CREATE SCHEMA app AUTHORIZATION app; SET ROLE app; CREATE TABLE loans (id int PRIMARY KEY)";
+        it.change_source(migration);
+        assert_refuses(
+            it.postgres.connect("postgres"),
+            &[&ROWS[..], &["INSERT INTO app.loans VALUES (1)"]].concat(),
+        );
+        it.target(&format!("{migration}; INSERT INTO loans VALUES (2)"));
+        it.change_source("ALTER SUBSCRIPTION tidepool_way_back REFRESH PUBLICATION");
+        succeed(&mut it.go_back());
+        assert_eq!(it.source("TABLE app.loans"), ["2"]);
+        let draws = ["SELECT nextval('payments_id_seq')", "SELECT setval('payments_id_seq', 9)"];
+        assert_refuses(it.cluster.connect(0), &[&ROWS[..], &DEFINITIONS, &draws].concat());
+        it.target(
+            "BEGIN READ WRITE; ALTER DATABASE tidepool RESET default_transaction_read_only; COMMIT",
+        );
+        it.target(PAY);
+    });
+}

@@ -663,3 +663,136 @@ fn an_ordinary_role_can_import_and_is_told_what_it_cannot_see() {
         it.assert_same("TABLE rates; SHOW TimeZone");
     });
 }
+
+/// The objects that a dry run refuses with these words.
+fn refused(it: &Move, words: &str) -> Vec<String> {
+    let said = fail(&mut it.import(&["--dry-run"]));
+    let lines = said.lines().filter(|it| it.contains(words));
+    let objects = lines.filter_map(|it| it.strip_prefix("cannot create ")?.split_once(": "));
+    let mut objects = Vec::from_iter(objects.map(|it| it.0.to_owned()));
+    objects.sort();
+    objects
+}
+
+#[test]
+fn every_way_to_keep_transaction_ids_is_refused() {
+    let setup = "CREATE DOMAIN xact AS xid8; CREATE TYPE stamp AS (ids xact[]); CREATE DOMAIN drawn AS bigint DEFAULT txid_current();
+        CREATE TABLE outbox (id int, converted bigint DEFAULT pg_current_xact_id()::text::bigint, named xact, nested stamp);
+        CREATE FUNCTION quoted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.id = TXID_CURRENT(); RETURN new; END';
+        CREATE FUNCTION bare() RETURNS text RETURN pg_current_xact_id_if_assigned()::text";
+    on_both(setup, |it| {
+        let columns = ["converted", "named", "nested"]
+            .map(|it| format!("column {it} of table public.outbox"));
+        let others = ["function public.bare()", "function public.quoted()", "type public.drawn"]
+            .map(String::from);
+        assert_eq!(refused(&it, "transaction ids"), [columns, others].concat());
+    });
+}
+
+#[test]
+fn a_child_whose_columns_would_change_places_is_refused() {
+    let setup = "CREATE TABLE payments (id int); CREATE TABLE dated (day date);
+        CREATE TABLE early (fee int) INHERITS (payments); CREATE TABLE plain () INHERITS (payments);
+        CREATE TABLE twice () INHERITS (payments, dated); ALTER TABLE payments ADD amount int;
+        CREATE TABLE late (fee int, id int) INHERITS (dated, payments);
+        CREATE TABLE adopted (amount int, id int); ALTER TABLE adopted INHERIT payments;
+        CREATE TABLE parted (id int, amount int) PARTITION BY LIST (id);
+        CREATE TABLE part (amount int, id int); ALTER TABLE parted ATTACH PARTITION part DEFAULT";
+    on_both(setup, |it| {
+        let children = ["adopted", "early", "twice"];
+        assert_eq!(
+            refused(&it, "inherited columns"),
+            children.map(|it| format!("the order of the columns of public.{it}"))
+        );
+        it.source("DROP TABLE adopted, early, twice, late, part; CREATE TABLE late (fee int) INHERITS (payments)");
+        it.warnings(&[]);
+        it.assert_same("SELECT attname FROM pg_attribute WHERE attrelid = 'late'::regclass AND attnum > 0 ORDER BY attnum");
+    });
+}
+
+#[test]
+fn code_that_only_18_runs_so_is_refused() {
+    let Some(it) = from_18(
+        "ALTER DATABASE postgres SET TimeZone = 'Asia/Shanghai'; ALTER ROLE postgres SET TimeZone = 'America/New_York';
+         CREATE TABLE parents (id int PRIMARY KEY);
+         CREATE TABLE children (gone int REFERENCES parents ON DELETE CASCADE, kept int REFERENCES parents ON DELETE RESTRICT);
+         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN old; END';
+         CREATE TRIGGER late AFTER DELETE ON children FOR EACH ROW EXECUTE FUNCTION note();
+         CREATE TRIGGER early BEFORE DELETE ON children FOR EACH ROW EXECUTE FUNCTION note();
+         CREATE TRIGGER other AFTER INSERT OR UPDATE ON children FOR EACH ROW EXECUTE FUNCTION note();
+         CREATE FUNCTION picky() RETURNS void LANGUAGE plpgsql AS 'BEGIN NULL; EXCEPTION WHEN restrict_violation THEN NULL; END';
+         CREATE FUNCTION lax() RETURNS void LANGUAGE plpgsql
+         AS 'BEGIN NULL; EXCEPTION WHEN restrict_violation OR foreign_key_violation THEN NULL; END'",
+    ) else {
+        return;
+    };
+    let expected = [
+        "the abbreviation CDT of the zone Asia/Shanghai",
+        "the abbreviation CST of the zone Asia/Shanghai",
+        "the handler in public.picky()",
+        "the role of trigger late on table public.children",
+    ];
+    assert_eq!(refused(&it, ""), expected);
+}
+
+#[test]
+fn foreign_keys_act_in_the_sources_order() {
+    let setup = "CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);
+        CREATE TABLE children (id int PRIMARY KEY CONSTRAINT z REFERENCES parents ON DELETE CASCADE); INSERT INTO children VALUES (1);
+        ALTER TABLE children ADD CONSTRAINT a FOREIGN KEY (id) REFERENCES parents; COMMENT ON CONSTRAINT a ON children IS 'second'";
+    for flags in [&[], CUT_OVER] {
+        let it = Move::new(setup);
+        it.warnings(flags);
+        assert_eq!(it.target("DELETE FROM parents; SELECT count(*) FROM children"), ["0"]);
+    }
+}
+
+#[test]
+fn no_stand_in_escapes_its_owners_row_security() {
+    let it = Move::new(
+        "CREATE ROLE staff; CREATE ROLE north IN ROLE staff; CREATE TABLE accounts (branch text);
+         ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; GRANT SELECT ON accounts TO staff;
+         CREATE POLICY open ON accounts USING (true); CREATE POLICY own ON accounts AS RESTRICTIVE USING (branch = 'north');
+         CREATE VIEW shown AS TABLE accounts; ALTER VIEW shown OWNER TO north",
+    );
+    it.target("CREATE ROLE staff; CREATE ROLE north IN ROLE staff");
+    it.warnings(&["--dry-run"]);
+    for change in [
+        "ALTER POLICY own ON accounts TO north",
+        "ALTER POLICY own ON accounts TO staff",
+        "ALTER POLICY own ON accounts TO PUBLIC USING (branch = current_user); DROP VIEW shown;
+         CREATE FUNCTION shown() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM accounts);
+         ALTER FUNCTION shown OWNER TO north",
+    ] {
+        it.source(change);
+        let said = fail(&mut it.import(&["--skip-unsupported"]));
+        assert_names(&said, &["public.shown", "runs as north", "public.accounts"]);
+    }
+}
+
+#[test]
+fn a_trigger_that_a_grantee_may_have_made_does_not_get_the_owners_rights() {
+    let setup = "CREATE ROLE app; CREATE TABLE vault (id int PRIMARY KEY);
+        CREATE FUNCTION pay() RETURNS bool LANGUAGE sql AS 'INSERT INTO public.vault VALUES (1) RETURNING true';
+        REVOKE ALL ON FUNCTION pay FROM PUBLIC;
+        CREATE FUNCTION bonus() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.pay(); RETURN NULL; END';
+        CREATE TABLE shared (id int PRIMARY KEY); CREATE TABLE revoked (id int PRIMARY KEY); CREATE TABLE own (id int PRIMARY KEY);
+        GRANT TRIGGER ON shared, revoked TO app; CREATE TRIGGER it AFTER INSERT ON own EXECUTE FUNCTION bonus();
+        SET ROLE app; CREATE TRIGGER it AFTER INSERT ON shared EXECUTE FUNCTION bonus();
+        CREATE TRIGGER it AFTER INSERT ON revoked FOR EACH ROW WHEN (NOT pay()) EXECUTE FUNCTION bonus();
+        RESET ROLE; REVOKE TRIGGER ON revoked FROM app";
+    for flags in [&[], CUT_OVER] {
+        let it = Move::new(setup);
+        it.warnings(flags);
+        let admin = &mut it.cluster.connect(0);
+        rows(admin, "SET tidepool.confine_code = on");
+        for table in ["shared", "revoked"] {
+            assert_eq!(sqlstate(admin, &format!("INSERT INTO {table} VALUES (1)")), "42501");
+        }
+        assert_eq!(rows(admin, "INSERT INTO own VALUES (1); TABLE vault"), ["1"]);
+        assert_eq!(
+            it.target("DELETE FROM vault; INSERT INTO shared VALUES (1); TABLE vault"),
+            ["1"]
+        );
+    }
+}

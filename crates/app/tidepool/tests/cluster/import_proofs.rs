@@ -255,3 +255,25 @@ fn a_deferred_trigger_that_would_run_as_another_role_is_refused() {
     it.source("ALTER FUNCTION balanced SECURITY DEFINER");
     succeed(&mut it.import(&[]));
 }
+
+#[test]
+fn the_target_takes_no_write_once_the_cutover_compares() {
+    let it = Move::new(&format!(
+        "{ACCOUNTS}; CREATE TABLE history (id int PRIMARY KEY, {SPARSE});
+         INSERT INTO history SELECT generate_series(1, 9000)"
+    ));
+    drop(it.follow());
+    let [mut early, mut idle] = [(); 2].map(|()| it.cluster.connect(0));
+    let write = "UPDATE history SET filler = 'trial' WHERE id = 1";
+    rows(&mut early, &format!("BEGIN; {write}"));
+    assert_names(&fail(&mut it.import(CUT_OVER)), &["on the target has written to public.history"]);
+    rows(&mut early, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    rows(&mut idle, &format!("BEGIN; {write}; ROLLBACK"));
+    let (run, holder) = hold_in_the_pause(&it);
+    for session in [&mut early, &mut idle] {
+        assert_eq!(tidepool_testbed::sqlstate(session, write), "25006");
+    }
+    drop((holder, early));
+    assert_names(&run.finish(), &["2 of the 2 tables"]);
+    rows(&mut idle, write);
+}

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
-use crate::import_differences::{CUT_OVER, assert_names, on_both};
+use crate::import_differences::{CUT_OVER, assert_names, from_18, on_both};
 use crate::importing::{Move, SPARSE};
 
 pub const PAYMENTS: &str = "CREATE USER app PASSWORD 'secret'; CREATE TABLE drafts (id serial PRIMARY KEY);
@@ -261,7 +261,7 @@ fn a_return_that_is_stopped_opens_tidepool_as_it_was() {
                 while !run.error_line().starts_with("Stopping") {}
             } else {
                 it.target(&format!(
-                    "BEGIN READ WRITE; SET LOCAL session_replication_role = replica; {PAY}; COMMIT"
+                    "BEGIN READ WRITE; SET LOCAL tidepool_import.passes_fence = on; {PAY}; COMMIT"
                 ));
             }
             drop(holder);
@@ -744,4 +744,102 @@ fn the_status_names_a_way_back_that_has_stopped_or_is_behind() {
     eventually("it is behind", || says("a way back is "));
     rows(&mut holder, "COMMIT");
     eventually("it has caught up", || !says("way back"));
+}
+
+/// What a return refuses for.
+fn old_rights(it: &Move) -> Vec<String> {
+    fail(&mut it.go_back()).lines().filter_map(|it| it.strip_prefix("  ")).map(Into::into).collect()
+}
+
+#[test]
+fn what_a_superuser_owns_only_on_postgresql_is_named() {
+    on_both(
+        &format!(
+            "{PAYMENTS}; GRANT CREATE ON SCHEMA public TO app; GRANT SELECT ON payments TO app"
+        ),
+        |it| {
+            let it = with_a_way_back(it);
+            let migration = "CREATE VIEW mine AS TABLE payments; CREATE FUNCTION who() RETURNS text SECURITY DEFINER RETURN current_user";
+            it.change_source(migration);
+            it.target(&format!("SET ROLE app; {migration}"));
+            assert_eq!(
+                old_rights(&it),
+                ["ownership of public.mine for postgres", "ownership of public.who() for postgres"]
+            );
+            it.change_source("ALTER VIEW mine OWNER TO app; ALTER FUNCTION who OWNER TO app");
+            succeed(&mut it.go_back());
+        },
+    );
+}
+
+#[test]
+fn old_inheritance_is_named() {
+    let setup = format!("{PAYMENTS}; CREATE ROLE staff ROLE app");
+    let Some(it) = from_18(&setup) else { return };
+    let it = with_a_way_back(it);
+    it.change_source("ALTER ROLE app NOINHERIT");
+    it.target("ALTER ROLE app NOINHERIT");
+    assert_eq!(old_rights(&it), ["INHERIT from staff for app"]);
+}
+
+#[test]
+fn only_the_bodies_that_differ_are_named() {
+    let definitions = |limit: u32, path: &str| {
+        format!(
+            "CREATE OR REPLACE VIEW small AS SELECT id, fax::varchar IN ('a', 'b') AS is_known FROM payments WHERE amount BETWEEN 1 AND {limit};
+             CREATE OR REPLACE FUNCTION quoted(n int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN n < {limit}; END';
+             CREATE OR REPLACE FUNCTION bare(n int DEFAULT 1) RETURNS bool RETURN bare.n < {limit};
+             CREATE OR REPLACE PROCEDURE atomic(n int) BEGIN ATOMIC INSERT INTO payments (amount) VALUES (least(n, {limit})); END;
+             CREATE OR REPLACE FUNCTION pinned() RETURNS int LANGUAGE sql SET search_path = {path}, pg_temp AS 'SELECT 1'"
+        )
+    };
+    let setup = format!(
+        "{PAYMENTS}; {}; CREATE MATERIALIZED VIEW sums AS SELECT fax, sum(amount) FROM payments JOIN drafts USING (id) GROUP BY 1",
+        definitions(100, "public")
+    );
+    on_both(&setup, |it| {
+        let it = with_a_way_back(it);
+        let tightening = definitions(9, "pg_catalog");
+        it.target(&tightening);
+        let changed = ["atomic(integer)", "bare(integer)", "pinned()", "quoted(integer)", "small"];
+        assert_eq!(
+            old_rights(&it),
+            changed.map(|it| format!("another body of public.{it} for PUBLIC"))
+        );
+        it.change_source(&tightening);
+        succeed(&mut it.go_back());
+    });
+}
+
+#[test]
+fn a_way_back_goes_on_after_a_switchover_and_is_missed_after_a_failover() {
+    let (postgres, pair) = (Move::new(PAYMENTS).postgres, crate::switchovers::Pair::small());
+    let source = |sql| rows(&mut postgres.connect("postgres"), sql);
+    source("ALTER SYSTEM SET wal_retrieve_retry_interval = '300ms'");
+    source("SELECT pg_reload_conf()");
+    pair.run(0, "DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    let tools = pair.tools();
+    let [first, second] = [0, 1].map(|site| pair.sites[site].port(0));
+    let both = format!(
+        "postgres://tidepool@127.0.0.1:{first},127.0.0.1:{second}/tidepool?target_session_attrs=read-write"
+    );
+    pair.await_answer(1, "SELECT pg_is_in_recovery()", &["t".into()]);
+    succeed(
+        pair.sites[0]
+            .tidepool(&["import", &postgres.url("postgres"), "--to", &both, "--way-back"])
+            .args(CUT_OVER),
+    );
+    pair.switch_to(1);
+    pair.run(1, PAY);
+    eventually("it follows", || source("SELECT count(*) FROM payments") == ["1"]);
+    let has_stopped = |site: usize| {
+        let status = pair.sites[site].tidepool(&["status"]).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("a way back has stopped")
+    };
+    pair.await_answer(0, "SELECT count(*) FROM payments", &["1".into()]);
+    eventually("neither site misses it", || !has_stopped(0) && !has_stopped(1));
+    pair.sites[1].kill_all();
+    drop(tools);
+    succeed(&mut pair.command(0, "promote --accept-loss --from"));
+    eventually("it is missed", || has_stopped(0));
 }

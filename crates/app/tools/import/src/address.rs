@@ -27,6 +27,7 @@ pub(crate) const SETTINGS: &str = "SET search_path = ''; SET lock_timeout = 0; \
     SET idle_in_transaction_session_timeout = 0; SET row_security = off; \
     SET standard_conforming_strings = on; SET default_transaction_read_only = off; \
     SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content; SET quote_all_identifiers = off; \
+    SET tidepool_import.passes_fence = on; \
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
 /// SHOW fails on a release that lacks the setting, which SET would take for an application's own.

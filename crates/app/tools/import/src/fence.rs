@@ -1,7 +1,8 @@
 //! Refusing writes to a side that is closed. No setting keeps a superuser out, but a trigger binds it too.
 //!
-//! The triggers don't fire on a replica, so the way back passes. They refuse nothing once the database is open,
-//! so opening it never waits for their removal, which needs each table's readers gone.
+//! `fence.sql` has PostgreSQL's. tidepool refuses by itself, at [`crate::notes::Note::Fence`]. Its triggers are for a
+//! node of release 0.6. None refuses anything once the database is open, so opening it never waits for their removal,
+//! which needs each table's readers gone.
 
 use postgres::Client;
 
@@ -9,6 +10,10 @@ use crate::{Error, News};
 
 /// Of the triggers, and of the schema that has their function.
 pub(crate) const NAME: &str = "tidepool_fence";
+
+const ON_TIDEPOOL: &str =
+    "CREATE OR REPLACE FUNCTION tidepool_fence.refuse() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN PERFORM tidepool_fence.check(); RETURN NULL; END'";
 
 #[derive(Clone, Copy)]
 pub(crate) enum Side {
@@ -18,9 +23,9 @@ pub(crate) enum Side {
 
 /// Comes after the database was closed and its sessions ended. Waits for whoever has written since.
 pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(), Error> {
-    let (subject, is_closed) = match side {
-        Side::Postgres => ("the source", "datconnlimit = 0"),
-        Side::Tidepool => ("tidepool", "true"),
+    let (subject, is_closed, mode) = match side {
+        Side::Postgres => ("the source", "datconnlimit = 0", "ALWAYS"),
+        Side::Tidepool => ("tidepool", "true", ""),
     };
     let in_doubt = "SELECT FROM pg_prepared_xacts WHERE database = current_database()";
     if !client.query(in_doubt, &[])?.is_empty() {
@@ -30,19 +35,25 @@ pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(
     }
     let schema =
         if triggers(client)?.is_none() { format!("CREATE SCHEMA {NAME};") } else { String::new() };
+    let functions = match side {
+        Side::Postgres => include_str!("fence.sql"),
+        Side::Tidepool => ON_TIDEPOOL,
+    };
     client.batch_execute(&format!(
-        "{QUIETLY}; {schema}
-         CREATE OR REPLACE FUNCTION {NAME}.refuse() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+        "{QUIETLY}; {schema} GRANT USAGE ON SCHEMA {NAME} TO PUBLIC;
+         CREATE OR REPLACE FUNCTION {NAME}.check() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
          BEGIN
-             IF NOT (has_table_privilege('pg_database', 'SELECT') AND has_table_privilege('pg_db_role_setting', 'SELECT')) THEN
-                 RETURN NULL;
+             IF NOT (has_table_privilege('pg_database', 'SELECT') AND has_table_privilege('pg_db_role_setting', 'SELECT'))
+                OR current_setting('tidepool_import.passes_fence', true) = 'on' THEN
+                 RETURN;
              ELSIF EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
                            WHERE datname = current_database() AND {is_closed}
                              AND 'default_transaction_read_only=on' = ANY (setconfig)) THEN
                  RAISE read_only_sql_transaction USING MESSAGE = 'this database is closed, since its clients have been moved to another';
              END IF;
-             RETURN NULL;
-         END $$"
+         END $$;
+         GRANT EXECUTE ON FUNCTION {NAME}.check() TO PUBLIC;
+         {functions}"
     ))?;
     let tables = Vec::from_iter(tables.iter().map(u32::to_string)).join(",");
     // A vacuum against wraparound does not give way by itself.
@@ -58,12 +69,11 @@ pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(
         &format!("oid = ANY ('{{{tables}}}'::oid[])"),
         &format!(
             "{make_way}
-             IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = it.oid AND tgname = '{NAME}' AND tgfoid = '{NAME}.refuse'::regproc) THEN
-                 EXECUTE format('ALTER TABLE ONLY %s ENABLE TRIGGER {NAME}', it.name);
-             ELSE
+             IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = it.oid AND tgname = '{NAME}' AND tgfoid = '{NAME}.refuse'::regproc) THEN
                  EXECUTE format('CREATE TRIGGER {NAME} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
                                  EXECUTE FUNCTION {NAME}.refuse()', it.name);
-             END IF"
+             END IF;
+             EXECUTE format('ALTER TABLE ONLY %s ENABLE {mode} TRIGGER {NAME}', it.name)"
         ),
     )
 }
@@ -77,7 +87,7 @@ pub(crate) fn remove(client: &mut Client, tell: &dyn Fn(News<'_>)) {
                 &format!("oid IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = '{NAME}.refuse'::regproc)"),
                 &format!("SET LOCAL lock_timeout = '2s'; EXECUTE format('DROP TRIGGER {NAME} ON %s', it.name)"),
             )?;
-            client.batch_execute(&format!("{QUIETLY}; DROP FUNCTION {NAME}.refuse(); DROP SCHEMA {NAME}"))?;
+            client.batch_execute(&format!("{QUIETLY}; DROP SCHEMA {NAME} CASCADE"))?;
         }
         Ok(())
     });
@@ -90,9 +100,10 @@ pub(crate) fn remove(client: &mut Client, tell: &dyn Fn(News<'_>)) {
     }
 }
 
-/// Their oids, or `None` if there is no fence. What an ordinary role has made under its name is none.
+/// Their oids, with those of its event triggers, or `None` if there is no fence. What an ordinary role has made under its name is none.
 pub(crate) fn triggers(client: &mut Client) -> Result<Option<Vec<u32>>, Error> {
-    let sql = "SELECT ARRAY(SELECT oid FROM pg_trigger WHERE tgfoid = p.oid)
+    let sql = "SELECT ARRAY(SELECT oid FROM pg_trigger WHERE tgfoid = p.oid
+                            UNION ALL SELECT e.oid FROM pg_event_trigger e JOIN pg_proc f ON f.oid = evtfoid WHERE f.pronamespace = n.oid)
         FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
         WHERE nspname = $1 AND proname = 'refuse' AND pronargs = 0
           AND NOT EXISTS (SELECT FROM pg_roles WHERE oid IN (proowner, nspowner) AND NOT rolsuper)";

@@ -112,10 +112,51 @@ const REFUSALS: &[(&str, &str)] = &[
     ),
     (
         "it holds transaction ids, which begin anew here, so new ones would come before them",
-        "SELECT pg_describe_object(c.tableoid, c.oid, attnum) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-         JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-         WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384
-           AND (typname = 'xid8' OR substring(adbin::text FROM ':funcid (\\d+)')::oid = 'txid_current()'::regprocedure)",
+        "WITH RECURSIVE types(id) AS (
+             SELECT oid FROM pg_type WHERE typname IN ('xid8', 'pg_snapshot', 'txid_snapshot') AND oid < 16384
+             UNION SELECT t.oid FROM types, pg_type t WHERE id IN (typbasetype, typelem)
+                 OR typrelid >= 16384 AND typrelid IN (SELECT attrelid FROM pg_attribute WHERE atttypid = id)
+         )
+         SELECT pg_describe_object(c.tableoid, c.oid, attnum) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+         WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384 AND atttypid IN (TABLE types)",
+    ),
+    (
+        "it takes transaction ids, which begin anew here, so new ones would come before any that it has stored",
+        r"SELECT DISTINCT pg_describe_object(class, id, part) FROM (
+             SELECT 'pg_class'::regclass::oid, adrelid, adnum::int, adbin::text FROM pg_attrdef
+             UNION ALL SELECT tableoid, oid, 0, typdefaultbin::text FROM pg_type
+             UNION ALL SELECT tableoid, oid, 0, ev_action::text FROM pg_rewrite WHERE oid >= 16384
+             UNION ALL SELECT tableoid, oid, 0, concat(prosrc, to_jsonb(p)->>'prosqlbody', proargdefaults) FROM pg_proc p WHERE oid >= 16384
+         ) code(class, id, part, body)
+         JOIN pg_proc f ON proname IN ('txid_current', 'txid_current_if_assigned', 'pg_current_xact_id', 'pg_current_xact_id_if_assigned')
+         WHERE body COLLATE pg_catalog.default ~* format('\m%s\M|:funcid %s ', proname, f.oid) COLLATE pg_catalog.default",
+    ),
+    (
+        "a dump puts inherited columns first, so an INSERT or a COPY that names none would fill others; \
+        make it anew with its parent's columns first",
+        "SELECT 'the order of the columns of ' || attrelid::regclass FROM pg_attribute own
+         JOIN pg_class c ON c.oid = attrelid AND NOT relispartition AND relpersistence <> 't' AND c.oid IN (SELECT inhrelid FROM pg_inherits),
+         LATERAL (SELECT min(inhseqno * 10000 + attnum) FROM pg_inherits JOIN pg_attribute ON attrelid = inhparent
+                  WHERE inhrelid = c.oid AND attname = own.attname) inherited(place)
+         WHERE attnum > 0 AND NOT attisdropped
+         GROUP BY attrelid HAVING array_agg(attnum ORDER BY attnum) <> array_agg(attnum ORDER BY place, attnum)",
+    ),
+    (
+        "if a foreign key's action fires it, it would run as whoever began that, as before PostgreSQL 18, and not as \
+        the table's owner; make its function SECURITY DEFINER",
+        "SELECT 'the role of ' || pg_describe_object(t.tableoid, t.oid, 0) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+         WHERE NOT tgisinternal AND NOT prosecdef AND tgtype & 66 = 0 AND current_setting('server_version_num')::int >= 180000
+           AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = tgrelid AND contype = 'f' AND (
+               tgtype & 8 <> 0 AND confdeltype = 'c'
+               OR (tgtype & 16 <> 0 OR tgtype & 12 <> 0 AND (SELECT relispartition FROM pg_class WHERE oid = tgrelid))
+                  AND (confdeltype IN ('n', 'd') OR confupdtype IN ('c', 'n', 'd'))))",
+    ),
+    (
+        "RESTRICT raises foreign_key_violation here, as before PostgreSQL 18, and not restrict_violation; have it handle both alike",
+        r"SELECT 'the handler in ' || oid::regprocedure FROM pg_proc
+         WHERE oid >= 16384 AND (prosrc ~* '\m(restrict_violation|23001)\M') <> (prosrc ~* '\m(foreign_key_violation|23503)\M')
+           AND prosrc ~* '\mexception\M.*\mwhen\M' AND current_setting('server_version_num')::int >= 180000
+           AND EXISTS (SELECT FROM pg_constraint WHERE 'r' IN (confdeltype, confupdtype))",
     ),
 ];
 
@@ -194,6 +235,12 @@ pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
     for (reason, sql) in REFUSALS {
         objects(source, sql)?.into_iter().for_each(|object| differences.refuse(object, *reason));
     }
+    for abbreviation in abbreviations_of_zones(source)? {
+        differences.refuse(
+            abbreviation,
+            "it has its usual meaning here, as before PostgreSQL 18, and not that zone's; go on only if no client or function writes it",
+        );
+    }
     for name in unreadable(source)?.values() {
         differences.refuse(
             format!("the contents of {name}"),
@@ -218,6 +265,31 @@ pub(crate) fn take(source: &mut Client) -> Result<Differences, Error> {
             .extend(objects(source, sql)?.iter().map(|it| format!("{it} {remark}")));
     }
     Ok(differences)
+}
+
+/// From PostgreSQL 18 on, the session's zone has the first say in what one means. These get another offset by that.
+fn abbreviations_of_zones(source: &mut Client) -> Result<Vec<String>, Error> {
+    let zones = "SELECT zone FROM (
+            SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'
+            UNION SELECT substr(it, 10) FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) it
+            WHERE it ILIKE 'TimeZone=%' AND coalesce(datname = current_database(), true)
+            UNION SELECT substr(it, 10) FROM pg_proc, unnest(proconfig) it WHERE it ILIKE 'TimeZone=%'
+        ) zones(zone) WHERE current_setting('server_version_num')::int >= 180000";
+    let offsets_in = |source: &mut Client, zone: &str| -> Result<BTreeMap<String, String>, Error> {
+        source.execute("SELECT set_config('TimeZone', $1, false)", &[&zone])?;
+        let rows = source.query("SELECT abbrev, utc_offset::text FROM pg_timezone_abbrevs", &[])?;
+        Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+    };
+    let mut changed = Vec::new();
+    for zone in objects(source, zones)? {
+        // The session works in UTC, so that comes last.
+        let (own, usual) = (offsets_in(source, &zone)?, offsets_in(source, "UTC")?);
+        let others =
+            own.iter().filter(|(name, offset)| usual.get(*name).is_some_and(|it| it != *offset));
+        changed
+            .extend(others.map(|(name, _)| format!("the abbreviation {name} of the zone {zone}")));
+    }
+    Ok(changed)
 }
 
 pub(crate) fn objects(source: &mut Client, sql: &str) -> Result<Vec<String>, Error> {

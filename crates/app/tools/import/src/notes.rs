@@ -24,6 +24,8 @@ pub(crate) enum Note {
     Admitted,
     /// On PostgreSQL: the slot of the way back by which it has been opened again.
     Returned,
+    /// On tidepool, which then refuses all writes: `on`, or `while_read_only`.
+    Fence,
 }
 
 impl Note {
@@ -35,6 +37,7 @@ impl Note {
             Note::Suspended => "suspended",
             Note::Admitted => "admitted",
             Note::Returned => "returned",
+            Note::Fence => "fence",
         };
         format!("{PREFIX}{name}")
     }

@@ -56,6 +56,28 @@ const RIGHTS: &str = "
     WHERE proowner <> $1 AND has_function_privilege($1, p.oid, 'EXECUTE')
       AND (prosecdef OR NOT has_function_privilege('public', p.oid, 'EXECUTE'))";
 
+/// A view or a function that reads as this role, and a table whose row security would treat another role otherwise: by a
+/// policy for this one or its groups, by its having the owner's rights, or by a condition that may ask who runs the function.
+/// With `$2`, the table's owner takes this role's place, and no policy binds that.
+const BOUND_BY_NAME: &str = r"
+    WITH lenders(name, is_current_user) AS (
+        SELECT oid::regprocedure::text, true FROM pg_proc WHERE proowner = $1 AND prosecdef
+        UNION ALL SELECT oid::regclass::text, relkind = 'm' FROM pg_class WHERE relowner = $1 AND relkind IN ('v', 'm') AND NOT EXISTS (
+            SELECT FROM pg_options_to_table(reloptions) WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END)
+    )
+    SELECT name, c.oid::regclass::text FROM lenders, pg_class c, pg_roles r
+    WHERE r.oid = $1 AND NOT rolbypassrls AND relrowsecurity AND (relowner <> $1 OR relforcerowsecurity)
+      AND (has_any_column_privilege($1, c.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege($1, c.oid, 'DELETE'))
+      AND ($2 OR relowner <> $1 AND pg_has_role($1, relowner, 'USAGE') OR EXISTS (
+          SELECT FROM pg_policy p WHERE polrelid = c.oid AND (
+              EXISTS (SELECT FROM pg_roles WHERE oid = ANY (polroles) AND pg_has_role($1, oid, 'USAGE'))
+              OR is_current_user AND 0 = ANY (polroles) AND (
+                  concat(pg_get_expr(polqual, polrelid), ' ', pg_get_expr(polwithcheck, polrelid))
+                      ~* '\m(current_user|current_role|user|pg_has_role|getpgusername|has_\w+_privilege)\M'
+                  OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (p.tableoid, p.oid) AND (
+                      refclassid = 'pg_proc'::regclass OR refobjid IN (SELECT oid FROM pg_class WHERE relkind = 'v')))))))
+    ORDER BY 1, 2 LIMIT 1";
+
 /// The answers about an object that comes later, or has been named as unsupported.
 const MISSING: [SqlState; 4] = [
     SqlState::UNDEFINED_TABLE,
@@ -77,7 +99,19 @@ impl StandIns {
         let importer = target.query_one(sql, &[])?;
         let owned = source.query(OWNED, &[&importer.get::<_, &str>(0)])?;
         let mut plan = StandIns::default();
-        if !importer.get::<_, bool>(1) {
+        let has_stand_ins: bool = importer.get(1);
+        let owners = || owned.chunk_by(|one, other| one.get::<_, u32>(0) == other.get::<_, u32>(0));
+        for objects in owners() {
+            let (id, name): (u32, &str) = (objects[0].get(0), objects[0].get(1));
+            if let Some(row) = source.query_opt(BOUND_BY_NAME, &[&id, &!has_stand_ins])? {
+                let (lender, table): (&str, &str) = (row.get(0), row.get(1));
+                return Err(Error::Unfit(format!(
+                    "{lender} runs as {name}, and under another owner the row security of {table} would show it other \
+                    rows; import with --follow --cut-over, which copies the roles"
+                )));
+            }
+        }
+        if !has_stand_ins {
             return match owned.iter().find(|it| it.get::<_, &str>("kind") == "ROUTINE") {
                 None => Ok(plan),
                 Some(function) => Err(Error::Unfit(format!(
@@ -88,7 +122,7 @@ impl StandIns {
                 ))),
             };
         }
-        for objects in owned.chunk_by(|one, other| one.get::<_, u32>(0) == other.get::<_, u32>(0)) {
+        for objects in owners() {
             let (id, name): (u32, &str) = (objects[0].get(0), objects[0].get(1));
             // No role that is already there, and may have members, can have this name.
             let stand_in =

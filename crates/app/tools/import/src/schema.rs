@@ -18,6 +18,21 @@ const PG_CLASS: u32 = 1259;
 const PG_CONSTRAINT: u32 = 2606;
 const PG_NAMESPACE: u32 = 2615;
 const PG_TRIGGER: u32 = 2620;
+const PG_EVENT_TRIGGER: u32 = 3466;
+
+/// The triggers that another role than their table's owner may have made: one that has TRIGGER there now, or has left its
+/// function in one. So may anyone who has had TRIGGER, if the condition calls what that role could not.
+const OF_UNKNOWN_MAKERS: &str = r"
+    SELECT t.oid FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid WHERE NOT tgisinternal AND (
+        EXISTS (SELECT FROM aclexplode(relacl) LEFT JOIN pg_roles r ON r.oid = grantee WHERE privilege_type = 'TRIGGER'
+                AND NOT coalesce(pg_has_role(r.oid, relowner, 'USAGE'), false))
+        OR EXISTS (SELECT FROM pg_proc WHERE oid = tgfoid AND NOT pg_has_role(proowner, relowner, 'USAGE'))
+        OR EXISTS (SELECT FROM regexp_matches(tgqual::text, ':(?:op)?funcid (\d{1,10}) ', 'g') id
+                   JOIN pg_proc p ON p.oid::bigint = id[1]::bigint
+                   WHERE provolatile = 'v' OR proname ~ '_to_xml' OR NOT has_function_privilege('public', p.oid, 'EXECUTE')
+                      OR NOT pg_has_role(proowner, relowner, 'USAGE')))";
+/// Under `tidepool.confine_code`, a trigger that ends with this has only the rights of PUBLIC.
+const MADE_BY_NO_ONE: &str = " /* tidepool: made by  */";
 
 const ALREADY_EXISTS: [SqlState; 4] = [
     SqlState::DUPLICATE_TABLE,
@@ -42,6 +57,8 @@ pub(crate) struct Object {
     label: String,
     /// The source's oid, if it is a table, a sequence or the like.
     relation: Option<u32>,
+    /// The source's oid, if it makes a trigger.
+    trigger: Option<u32>,
     is_schema: bool,
     /// Whether it is a function, a view or the like, and not a part of a table.
     pub has_owner: bool,
@@ -96,7 +113,9 @@ impl Schema {
         let (mut preamble, mut objects) = (String::new(), Vec::new());
         for (section, stage) in [("pre-data", Stage::BeforeRows), ("post-data", Stage::AfterRows)] {
             let mut entries = dump(source, snapshot, section, has_owners, &exclusions)?;
-            entries.retain(|it| it.class != PG_TRIGGER || !fence.contains(&it.oid));
+            let is_trigger = |it: &Entry| [PG_TRIGGER, PG_EVENT_TRIGGER].contains(&it.class);
+            entries.retain(|it| !is_trigger(it) || !fence.contains(&it.oid));
+            order_foreign_keys(&mut entries);
             preamble = join(&entries[0].statements);
             objects.extend(entries[1..].iter().flat_map(|entry| Object::parts_of(entry, stage)));
         }
@@ -109,6 +128,14 @@ impl Schema {
         for (rank, object) in (0..).zip(ranked) {
             object.rank = rank;
             digest.update(if counts_marks { &object.sql } else { &object.definition }.as_bytes());
+        }
+        let doubtful = anchor.query(OF_UNKNOWN_MAKERS, &[])?;
+        let doubtful = HashSet::<u32>::from_iter(doubtful.iter().map(|row| row.get(0)));
+        for object in
+            objects.iter_mut().filter(|it| it.trigger.is_some_and(|it| doubtful.contains(&it)))
+        {
+            let end = object.sql.rfind(';').expect("a statement ends with one");
+            object.sql.insert_str(end, MADE_BY_NO_ONE);
         }
         let (fingerprint, in_doubt) =
             fingerprint::finish(digest, anchor, &tables, known.map(|it| it.1))?;
@@ -223,6 +250,25 @@ impl Schema {
     }
 }
 
+/// Foreign keys act in the order of their making, and a dump has them by name. So they go last, each with its comment,
+/// in the order of PostgreSQL's triggers for them, whose names hold their oids.
+fn order_foreign_keys(entries: &mut Vec<Entry>) {
+    let mut key = None;
+    let mut keyed = Vec::from_iter(entries.drain(..).map(|entry| {
+        let tokens = entry.statements.first().map_or(&[][..], |it| &it.tokens);
+        if entry.class == PG_CONSTRAINT
+            && tokens.windows(2).any(|it| it == [Token::Foreign, Token::Key])
+        {
+            key = Some(entry.oid.to_string());
+        } else if tokens.first() != Some(&Token::Comment) {
+            key = None;
+        }
+        (key.clone(), entry)
+    }));
+    keyed.sort_by(|one, other| one.0.cmp(&other.0));
+    entries.extend(keyed.into_iter().map(|it| it.1));
+}
+
 /// Creating a function does not bind its body.
 fn check_bodies(rehearsal: &mut Transaction<'_>) -> Result<Vec<Unsupported>, Error> {
     // A body finds its tables by its caller's search path, which is not known. So all schemas are tried.
@@ -284,6 +330,7 @@ impl Object {
             is_attachment,
             label: entry.label.clone(),
             relation: (entry.class == PG_CLASS).then_some(entry.oid),
+            trigger: (entry.class == PG_TRIGGER && stage != Stage::Last).then_some(entry.oid),
             is_schema: entry.class == PG_NAMESPACE,
             sql: join(statements),
             definition: join(statements.iter().filter(|it| !is_mark(it))),

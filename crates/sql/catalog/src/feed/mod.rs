@@ -139,6 +139,13 @@ pub async fn database_exists(errand: &Errand, database: ObjectId) -> Result<bool
     }
 }
 
+pub async fn names_of_roles(errand: &Errand) -> Result<Vec<String>> {
+    let objects = stored::load(errand, errand.snapshot().await?, stored::SHARED).await?;
+    let name =
+        |object| if let crate::Object::Role(it) = object { Some(it.name.clone()) } else { None };
+    Ok(objects.into_values().filter_map(name).collect())
+}
+
 /// Marks the place in the logs from which commits have their events. It comes before any is recorded.
 pub async fn begin_recording(errand: Errand) -> Result<()> {
     let row = FeedKey::Recording.of(&[]);

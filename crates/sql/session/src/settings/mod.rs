@@ -139,7 +139,7 @@ impl Settings {
         }
     }
 
-    fn chosen(&self, key: &str) -> Option<&str> {
+    pub fn chosen(&self, key: &str) -> Option<&str> {
         let layers = [&*self.layers.local, &*self.layers.session, &self.initial];
         layers.into_iter().find_map(|values| values.get(key)).map(|value| &**value)
     }

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 pub(super) use self::capture::{Refusal, read_rows};
 use super::state::Process;
-use super::ways_back::WaysBack;
+use super::ways_back::{Subscribers, WaysBack};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,7 +146,7 @@ impl Scribe {
     }
 
     async fn keep_watching(&self) {
-        let mut seen_revision = 0;
+        let (mut seen_revision, mut subscribers) = (0, Subscribers::default());
         loop {
             sleep(TIDY_INTERVAL).await;
             let state = self.state.borrow().clone();
@@ -156,10 +156,14 @@ impl Scribe {
             };
             // A slot that is lost outlasts the feed.
             let has_stopped = self.process.ways_back.lock().stopped > 0;
-            if (is_active(&state) || revision != seen_revision || has_stopped)
+            let Ok(expected) = subscribers.slots(&self.engine).await else { continue };
+            if (is_active(&state)
+                || revision != seen_revision
+                || has_stopped
+                || !expected.is_empty())
                 && let Ok(slots) = tidepool_feed::standings(&self.engine).await
             {
-                self.process.ways_back.lock().learn(slots);
+                self.process.ways_back.lock().learn(slots, expected);
                 seen_revision = revision;
             }
         }

@@ -53,6 +53,7 @@ impl Import<'_> {
             .keep_alive(self.progress.applied, || self.rehearse_cutover())?
             .check(self.options, self.tell)?;
         let all = list_tables(&mut self.reader)?;
+        stream.keep_alive(self.progress.applied, || self.fence_the_target(&all))?;
         let (mut large, mut blocks) = (self.tables_to_compare(&all), 0);
         large.sort_by_key(|table| table.blocks);
         large.retain(|table| {
@@ -82,6 +83,23 @@ impl Import<'_> {
         }
         self.keep_up(stream, watch)?;
         Ok(equal)
+    }
+
+    /// A table that is found equal must stay so. The locks wait for whoever has begun to write.
+    fn fence_the_target(&mut self, all: &[Table]) -> Result<(), Error> {
+        Note::Fence.write(&mut self.keeper, "on")?;
+        for table in self.tables_to_compare(all) {
+            let mut transaction = self.keeper.transaction()?;
+            let name = &table.quoted_name;
+            let lock = format!("SET LOCAL lock_timeout = '20s'; LOCK ONLY {name} IN SHARE MODE");
+            transaction.batch_execute(&lock).map_err(|error| match error.code() {
+                Some(&SqlState::LOCK_NOT_AVAILABLE) => Error::Unfit(format!(
+                    "a transaction on the target has written to {name}, or locked it; end that, and cut over again"
+                )),
+                _ => error.into(),
+            })?;
+        }
+        Ok(())
     }
 
     /// PostgreSQL gives one only after every transaction that has written, in any database, has ended.
@@ -158,6 +176,7 @@ impl Import<'_> {
         carry(self.source, &mut self.reader, &self.progress, self.options, &mut transaction)?
             .report(self.options, self.tell)?;
         Note::Cutover.write(&mut transaction, &self.progress.name)?;
+        Note::Fence.take(&mut transaction)?;
         self.schema.finish(&mut transaction)?;
         interruption::check()?;
         self.progress.reach(Stage::CutOver, &mut transaction)?;

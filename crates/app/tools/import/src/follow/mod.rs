@@ -168,6 +168,7 @@ fn attempt(
                 closing::reopen(&mut reader, &progress.name, tell)?;
             }
             lanes::recover(progress, &mut keeper)?;
+            Note::Fence.take(&mut keeper)?;
             crate::way_back::setup::remove(&mut keeper)?;
         }
         _ => {}
@@ -228,9 +229,12 @@ fn attempt(
     if !options.cut_over {
         return Ok(Followed::Relieved);
     }
-    let equal = import.prepare_cutover(&mut stream, &mut watch)?;
-    run.closings += 1;
-    run.done = Some(import.cut_over(stream, equal)?);
+    let outcome = import.prepare_cutover(&mut stream, &mut watch).and_then(|equal| {
+        run.closings += 1;
+        import.cut_over(stream, equal)
+    });
+    // If this fails too, the next run does it.
+    run.done = Some(outcome.inspect_err(|_| drop(Note::Fence.take(&mut import.keeper)))?);
     run.cleanings += 1;
     clean_up(&import.progress.name, &mut import.reader, &mut import.keeper, target, options, tell)?;
     Ok(run.after_cutover(options))

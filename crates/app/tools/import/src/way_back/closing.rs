@@ -43,6 +43,7 @@ pub(super) fn close(
     }
     Note::Admitted.write(&mut transaction, &note)?;
     notes::make_read_only(&mut transaction)?;
+    Note::Fence.write(&mut transaction, "while_read_only")?;
     transaction.commit()?;
     tell(News::Progress(&format!(
         "tidepool is read-only, and these have lost CONNECT: {}.",
@@ -110,6 +111,7 @@ pub(super) fn reopen(
         transaction.batch_execute(&format!("GRANT CONNECT ON DATABASE {database} TO {grantee}"))?;
     }
     notes::restore_read_only(&mut transaction)?;
+    Note::Fence.take(&mut transaction)?;
     transaction.commit()?;
     tell(News::Progress("tidepool is open again, and PostgreSQL still follows it."));
     fence::remove(tidepool, tell);

@@ -3,9 +3,11 @@
 //! **Invariant.** At most one side is open. PostgreSQL opens in the transaction that drops its subscription, and
 //! tidepool is opened again only by a run that holds the lock on PostgreSQL and still sees that subscription.
 
+mod bodies;
 mod closing;
 mod coverage;
 mod policies;
+mod reprint;
 mod rights;
 mod sequences;
 pub(crate) mod setup;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postgres::Client;
 
+use super::reprint::Twin;
 use super::rights::Right;
 use crate::Error;
 
@@ -55,9 +56,8 @@ pub(super) fn with_other_conditions(
     let mut rights = Vec::new();
     for row in postgres.query(CONDITIONS, &[])? {
         let (policy, roles, old): (&str, Vec<String>, &str) = (row.get(0), row.get(1), row.get(2));
-        let mut reprinted = |clauses| reprint(postgres, row.get(3), row.get(4), clauses);
-        if let Some(new) = ours.get(policy).filter(|&new| new != old)
-            && reprinted(old)?.zip(reprinted(new)?).is_none_or(|(old, new)| old != new)
+        if let Some(new) = ours.get(policy)
+            && !twin(row.get(3), row.get(4)).are_alike(postgres, old, new)?
         {
             rights
                 .extend(roles.into_iter().map(|it| (it, format!("another condition in {policy}"))));
@@ -66,35 +66,16 @@ pub(super) fn with_other_conditions(
     Ok(rights)
 }
 
-/// Each side prints conditions its own way, so PostgreSQL is given both, on a temporary twin of the table.
-/// It reads them twice, since it moves a cast of an array into the elements when it reads its own text.
-/// Returns `None` if it does not take them.
-fn reprint(
-    postgres: &mut Client,
-    schema: &str,
-    table: &str,
-    clauses: &str,
-) -> Result<Option<String>, Error> {
-    let mut trial = postgres.transaction()?;
-    // Reading a constant runs its domains' checks, which any role may have written. They can't leave a definer's role.
-    let reader = format!("tidepool_{}", crate::random_word());
-    let schemas =
-        "SELECT string_agg(quote_ident(nspname), ', ') FROM pg_namespace WHERE nspname !~ '^pg_'";
-    let schemas: String = trial.query_one(schemas, &[])?.get(0);
-    trial.batch_execute(&format!(
-        "CREATE TEMP TABLE {table} (LIKE {schema}.{table}); CREATE POLICY trial ON pg_temp.{table};
-         CREATE FUNCTION pg_temp.reprint(change text, clauses text, print text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql
-         AS 'BEGIN FOR pass IN 1..2 LOOP EXECUTE change || clauses; EXECUTE print INTO clauses; END LOOP; RETURN clauses; END';
-         CREATE ROLE {reader}; GRANT USAGE ON SCHEMA {schemas} TO {reader};
-         ALTER TABLE pg_temp.{table} OWNER TO {reader}; ALTER FUNCTION pg_temp.reprint OWNER TO {reader}"
-    ))?;
-    let print = format!(
-        "SELECT clauses FROM ({CONDITIONS} WHERE schemaname = pg_my_temp_schema()::regnamespace::text) it(policy, roles, clauses)"
-    );
-    let change = format!("ALTER POLICY trial ON pg_temp.{table} ");
-    // Nothing follows this in the transaction, since that code may have changed a setting or the function.
-    match trial.query_one("SELECT pg_temp.reprint($1, $2, $3)", &[&change, &clauses, &print]) {
-        Err(error) if error.code().is_some() => Ok(None),
-        outcome => Ok(outcome?.get(0)),
+/// On a temporary twin of the table.
+fn twin(schema: &str, table: &str) -> Twin {
+    Twin {
+        setup: format!(
+            "CREATE TEMP TABLE {table} (LIKE {schema}.{table}); CREATE POLICY trial ON pg_temp.{table}"
+        ),
+        table: Some(format!("pg_temp.{table}")),
+        change: format!("ALTER POLICY trial ON pg_temp.{table} "),
+        print: format!(
+            "SELECT clauses FROM ({CONDITIONS} WHERE schemaname = pg_my_temp_schema()::regnamespace::text) it(policy, roles, clauses)"
+        ),
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use postgres::Client;
 use postgres::types::FromSqlOwned;
 
-use super::{NAME, policies};
+use super::{NAME, bodies, policies};
 use crate::Error;
 use crate::access::{FLAGS, MEMBERSHIPS, catalog_of_roles};
 use crate::hba::Hba;
@@ -41,7 +41,8 @@ const ACCESS_LISTS: &str = "
 /// Each object and its owner, whom no privilege binds.
 const OWNERS: &str = "
     WITH schemas AS (SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema')
-    SELECT object, pg_get_userbyid(owner)::text FROM (
+    SELECT object, coalesce(nullif(pg_get_userbyid(owner)::text, 'pg_database_owner'),
+                            (SELECT pg_get_userbyid(datdba)::text FROM pg_database WHERE datname = current_database())) FROM (
         SELECT nspname || '.' || relname, relowner
         FROM pg_class JOIN schemas n ON n.oid = relnamespace WHERE relkind IN ('r', 'p', 'v', 'm', 'S', 'c')
         UNION ALL SELECT nspname || '.' || typname, typowner
@@ -110,6 +111,8 @@ const PRIVILEGES: [(char, &str); 12] = [
     ('T', "TEMPORARY"),
 ];
 
+const SUPERUSERS: &str = "SELECT rolname::text FROM pg_roles WHERE rolsuper";
+
 /// A role, and what it has, in words.
 pub(super) type Right = (String, String);
 type RightsByObject = BTreeMap<String, BTreeSet<Right>>;
@@ -122,8 +125,9 @@ pub(super) fn only_on_postgres(
     old.extend(of_logins(postgres, tidepool)?);
     old.extend(of_connection_limits(postgres, tidepool)?);
     let (theirs, ours) = (on_objects(postgres)?, on_objects(tidepool)?);
-    let mut extra = of_owners(postgres, tidepool)?;
-    extra.extend(surplus(&theirs, &ours));
+    old.extend(of_inheritance(postgres, tidepool)?);
+    let mut extra = Vec::from_iter(surplus(&theirs, &ours));
+    extra.extend(bodies::that_differ(postgres, tidepool)?);
     extra.extend(on_dropped_lenders(postgres, &theirs, &ours)?);
     extra.extend(of_dropped_triggers(postgres, tidepool)?);
     extra.extend(surplus(&by_default(postgres)?, &by_default(tidepool)?));
@@ -131,14 +135,15 @@ pub(super) fn only_on_postgres(
     let is_shared = |table: &str| theirs.contains_key(table) && ours.contains_key(table);
     extra.extend(policies::only_on_one_side(postgres, tidepool, is_shared)?);
     extra.extend(policies::with_other_conditions(postgres, tidepool)?);
-    // They need no privilege, and own what a migration has made there.
-    let superusers = objects(postgres, "SELECT rolname::text FROM pg_roles WHERE rolsuper")?;
+    // They need no privilege.
+    let superusers = objects(postgres, SUPERUSERS)?;
     old.extend(extra.into_iter().filter(|it| !superusers.contains(&it.0)));
     // The import carried nothing of these.
     let own = objects(tidepool, "SELECT 'tidepool' UNION SELECT session_user::text")?;
     old.retain(|(role, _)| {
         !own.contains(role) && !role.starts_with(NAME) && !role.starts_with("pg_")
     });
+    old.extend(of_owners(postgres, tidepool)?);
     Ok(old.into_iter().map(|(role, right)| format!("{right} for {role}")).collect())
 }
 
@@ -154,6 +159,17 @@ fn of_roles(client: &mut Client) -> Result<BTreeSet<Right>, Error> {
         rights.insert((row.get(1), format!("membership in {}", row.get::<_, &str>(0))));
     }
     Ok(rights)
+}
+
+/// From PostgreSQL 16 on, ALTER ROLE NOINHERIT leaves a role's present memberships as they are.
+fn of_inheritance(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>, Error> {
+    let inherits = |client: &mut Client| -> Result<BTreeMap<(String, String), bool>, Error> {
+        let rows = client.query(MEMBERSHIPS, &[])?;
+        Ok(rows.iter().map(|it| ((it.get(1), it.get(0)), it.get(4))).collect())
+    };
+    let (mut theirs, ours) = (inherits(postgres)?, inherits(tidepool)?);
+    theirs.retain(|membership, old| *old && ours.get(membership) == Some(&false));
+    Ok(theirs.into_keys().map(|(role, group)| (role, format!("INHERIT from {group}"))).collect())
 }
 
 /// The passwords that tidepool has changed or removed, or lets expire sooner.
@@ -190,10 +206,16 @@ fn of_connection_limits(postgres: &mut Client, tidepool: &mut Client) -> Result<
     Ok(theirs.into_keys().map(|role| (role, "a higher connection limit".to_owned())).collect())
 }
 
+/// An owner's rights go to those who use its objects. So any other owner counts, unless both are superusers.
 fn of_owners(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>, Error> {
     let (mut theirs, ours) =
         (by_name::<String>(postgres, OWNERS)?, by_name::<String>(tidepool, OWNERS)?);
-    theirs.retain(|object, old| ours.get(object).is_some_and(|new| new != old));
+    let (old_superusers, new_superusers) =
+        (objects(postgres, SUPERUSERS)?, objects(tidepool, SUPERUSERS)?);
+    theirs.retain(|object, old| {
+        let are_superusers = |new| old_superusers.contains(old) && new_superusers.contains(new);
+        ours.get(object).is_some_and(|new| new != old && !are_superusers(new))
+    });
     Ok(theirs.into_iter().map(|(object, role)| (role, format!("ownership of {object}"))).collect())
 }
 

@@ -53,7 +53,8 @@ pub(crate) fn rehearse(
         ));
     }
     coverage::refuse_extra_tables(postgres, tidepool)?;
-    let name = new_name();
+    // Any other role with that prefix is taken for a way back whose slot is lost.
+    let name = format!("{NAME}_trial_{}", crate::random_word());
     let connection = admit(tidepool, &name, address, route)?;
     let outcome = subscribe_on_trial(postgres, &connection, LONGEST_LOGIN);
     drop_role(tidepool, &name)?;
@@ -170,6 +171,7 @@ fn admit(
     drop_role(tidepool, name)?;
     tidepool.batch_execute(&format!(
         "CREATE ROLE {role} LOGIN REPLICATION BYPASSRLS PASSWORD '{password}';
+         ALTER ROLE {role} SET default_transaction_read_only = off;
          GRANT pg_read_all_data TO {role}; GRANT CONNECT ON DATABASE {database} TO {role}"
     ))?;
     let hosts = address
@@ -183,6 +185,8 @@ fn admit(
         ("dbname", objects(tidepool, "SELECT current_database()::text")?.concat()),
         ("sslmode", address.ssl_mode.clone()),
         ("sslrootcert", address.root_certificate.clone().unwrap_or_default()),
+        // Either of two paired sites may be the standby. The role's setting keeps a closed database from passing for one.
+        ("target_session_attrs", "read-write".to_owned()),
         ("user", name.to_owned()),
         ("password", password),
     ];

@@ -27,7 +27,8 @@ const SUSPENSION: &str = "
     ), guards(object, guard, statement) AS (
         SELECT t.oid, tgenabled::text, format('ALTER TABLE ONLY %s %s TRIGGER %I', tgrelid::regclass,
                                               CASE tgenabled WHEN 'A' THEN 'ENABLE' ELSE 'DISABLE' END, tgname)
-        FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid AND relpersistence = 'p' WHERE tgenabled IN ('A', 'R')
+        FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid AND relpersistence = 'p'
+        WHERE tgenabled IN ('A', 'R') AND tgfoid IS DISTINCT FROM to_regproc('tidepool_fence.refuse')
         UNION ALL
         -- So that these are not taken for a new partition's.
         SELECT clone, mode::text, NULL FROM clones WHERE original_mode IN ('A', 'R') AND mode IN ('O', 'D')
