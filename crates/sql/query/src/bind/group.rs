@@ -223,7 +223,8 @@ impl Binder<'_> {
             }
             None => {
                 let key = self.in_clause(Clause::Plain("GROUP BY"), |it| it.expression(node))?;
-                self.comparable(key, false)?.expr
+                let same = self.column_with_same_subqueries(&key, targets);
+                self.comparable(same.map_or(key, |at| targets[at].value.clone()), false)?.expr
             }
         };
         let (level, read) = (self.level(), key.slots());

@@ -30,6 +30,10 @@ pub struct Level {
     /// How deep the binder was when the query began.
     pub depth: usize,
     pub ctes: Vec<NamedCte>,
+    /// If it is a query's: the CTEs that stand for functions in its subqueries, and start afresh when it does.
+    pub kept_calls: Option<Vec<usize>>,
+    /// The ids and texts of its subqueries that are volatile, or run a volatile part once.
+    pub volatile_subqueries: Vec<(usize, String)>,
     pub tables: Vec<TableSlots>,
     pub target_view: Option<TargetView>,
     /// In the RETURNING of an INSERT: whether ON CONFLICT has updated a row in its place.

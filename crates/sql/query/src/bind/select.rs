@@ -228,6 +228,8 @@ impl Binder<'_> {
                 self.level().repeats_sets = true;
                 let value = self.expression(node)?;
                 self.level().repeats_sets = false;
+                let same = self.column_with_same_subqueries(&value, targets);
+                let value = same.map_or(value, |at| targets[at].value.clone());
                 self.level().take_repeated(&value, first, targets).unwrap_or_else(|| {
                     targets.push(Column::new("key", value));
                     targets.len() - 1

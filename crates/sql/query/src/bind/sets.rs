@@ -164,24 +164,35 @@ impl Binder<'_> {
         body: impl FnOnce(&mut Self) -> Result<Query>,
     ) -> Result<Query> {
         self.in_level(|binder| {
-            let Some(clause) = clause else { return body(binder) };
-            let definitions: Vec<_> = each!(clause.ctes, CommonTableExpr).collect();
-            for (index, definition) in definitions.iter().enumerate() {
-                tidepool_types::check_interrupt()?;
-                let name = &definition.ctename;
-                if definitions[..index].iter().any(|earlier| earlier.ctename == *name) {
-                    bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
-                }
-                if clause.recursive {
-                    binder.name_cte(name, Err(SqlError::unsupported("reading a later WITH query")));
-                }
-            }
-            let ids = definitions.iter().map(|definition| binder.cte(definition, clause.recursive));
-            let ids = ids.collect::<Result<Vec<_>>>()?;
-            let is_volatile = ids.iter().any(|&id| binder.ctes[id].node.is_volatile());
-            let Query { node, columns } = body(binder)?;
-            Ok(Query { node: Kind::With { ids, is_volatile }.over([node]), columns })
+            binder.level().kept_calls = Some(Vec::new());
+            let Query { node, columns } = binder.with_in_level(clause, body)?;
+            let kept = binder.level().kept_calls.take().unwrap_or_default();
+            Ok(Query { node: if kept.is_empty() { node } else { with_calls(kept, node) }, columns })
         })
+    }
+
+    fn with_in_level(
+        &mut self,
+        clause: Option<&ast::WithClause>,
+        body: impl FnOnce(&mut Self) -> Result<Query>,
+    ) -> Result<Query> {
+        let Some(clause) = clause else { return body(self) };
+        let definitions: Vec<_> = each!(clause.ctes, CommonTableExpr).collect();
+        for (index, definition) in definitions.iter().enumerate() {
+            tidepool_types::check_interrupt()?;
+            let name = &definition.ctename;
+            if definitions[..index].iter().any(|earlier| earlier.ctename == *name) {
+                bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
+            }
+            if clause.recursive {
+                self.name_cte(name, Err(SqlError::unsupported("reading a later WITH query")));
+            }
+        }
+        let ids = definitions.iter().map(|definition| self.cte(definition, clause.recursive));
+        let ids = ids.collect::<Result<Vec<_>>>()?;
+        let is_volatile = ids.iter().any(|&id| self.ctes[id].node.is_volatile());
+        let Query { node, columns } = body(self)?;
+        Ok(Query { node: Kind::With { ids, is_volatile }.over([node]), columns })
     }
 
     fn name_cte(&mut self, name: &str, state: Result<Readable>) {
@@ -336,24 +347,29 @@ impl Binder<'_> {
         Ok(Query { node: node.projected(copies), columns })
     }
 
-    /// Has a volatile function in FROM that reads no row run once, however many outer rows or rounds of a recursion read it.
+    /// Has a volatile function in FROM run again only for a new row of a query that its arguments read.
     pub(super) fn kept_for_outer_rows(&mut self, name: &str, query: Query) -> Query {
-        let mut outer = self.levels.iter().rev().skip(1);
-        let may_repeat = outer.any(|it| !it.items.is_empty() || !it.ctes.is_empty());
-        if !may_repeat
-            || !query.node.is_volatile()
-            || query.node.outer_slots().into_iter().next().is_some()
-        {
+        let outer = Vec::from_iter(query.node.outer_slots());
+        let first = outer.iter().map(|it| self.slot_levels[it.0] + 1).max().unwrap_or(0);
+        let (id, own) = (self.ctes.len(), self.levels.len() - 1);
+        let between = self.levels.get_mut(first..own).unwrap_or_default();
+        let may_repeat = between.iter().any(|it| !it.items.is_empty() || !it.ctes.is_empty());
+        if !may_repeat || !query.node.is_volatile() {
             return query;
         }
-        let (Query { node, mut columns }, id) = (query, self.ctes.len());
-        let outputs = slots_of(&columns);
-        self.ctes.push(Cte { name: name.into(), node, outputs, readers: 1, ..Cte::default() });
+        let correlated = !outer.is_empty();
+        if correlated {
+            let Some(kept) = &mut between[0].kept_calls else { return query };
+            kept.push(id);
+        }
+        let Query { node, mut columns } = query;
+        let (name, outputs) = (name.into(), slots_of(&columns));
+        self.ctes.push(Cte { name, node, outputs, readers: 1, correlated, ..Cte::default() });
         for column in &mut columns {
             column.value.expr = Expr::Slot(self.new_slot(&column.name));
         }
-        let node = Kind::ReadCte { id, outputs: slots_of(&columns), outer: Vec::new() }.over([]);
-        Query { node: Kind::With { ids: vec![id], is_volatile: true }.over([node]), columns }
+        let node = Kind::ReadCte { id, outputs: slots_of(&columns), outer }.over([]);
+        Query { node: if correlated { node } else { with_calls(vec![id], node) }, columns }
     }
 
     /// Reads the CTE of this name, if there is one.
@@ -371,6 +387,10 @@ impl Binder<'_> {
         let node = Kind::ReadCte { id, outputs: slots_of(&columns), outer }.over([]);
         Ok(Some(Query { node, columns }))
     }
+}
+
+fn with_calls(ids: Vec<usize>, node: Node) -> Node {
+    Kind::With { ids, is_volatile: true }.over([node])
 }
 
 /// Of columns that are all slots.

@@ -12,6 +12,39 @@ use crate::node::{Kind, SetCall, Subquery, SubqueryForm};
 
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &ast::SubLink) -> Result<Typed> {
+        let value = self.bind_sublink(link)?;
+        if value.expr.must_run()
+            && let Ok(text) = crate::deparse_expression(&NodeEnum::SubLink(link.clone().into()))
+        {
+            let id = self.subqueries.len() - 1;
+            self.level().volatile_subqueries.push((id, text));
+        }
+        Ok(value)
+    }
+
+    /// The column that a key repeats, if both have volatile subqueries. Those are alike only if they are spelled alike.
+    pub(super) fn column_with_same_subqueries(
+        &mut self,
+        key: &Typed,
+        targets: &[Column],
+    ) -> Option<usize> {
+        if !key.expr.has_subquery() || !key.expr.must_run() {
+            return None;
+        }
+        self.needs.has_volatile_key = true;
+        let (known, key_collation) = (&self.level().volatile_subqueries, key.collation);
+        let with_first_ids = |expr: &Expr| {
+            let mut expr = expr.clone();
+            use_first_ids(&mut expr, known);
+            expr
+        };
+        let key = with_first_ids(&key.expr);
+        targets.iter().position(|it| {
+            it.value.collation == key_collation && with_first_ids(&it.value.expr) == key
+        })
+    }
+
+    fn bind_sublink(&mut self, link: &ast::SubLink) -> Result<Typed> {
         let (query, outputs) = self.subquery(link)?;
         let only_type = || match &query.columns[..] {
             [only] => Ok(only.value.data_type.clone()),
@@ -202,4 +235,17 @@ fn check_width(wanted: usize, found: usize) -> Result<()> {
         bail!(SYNTAX_ERROR, "subquery has too {amount} columns");
     }
     Ok(())
+}
+
+/// Has each of the known subqueries go by the first that has its text.
+fn use_first_ids(expr: &mut Expr, known: &[(usize, String)]) {
+    if let Expr::Apply(Operation::Deferred(Deferred::Subquery { id, .. }), _) = expr
+        && let Some((_, text)) = known.iter().find(|it| it.0 == *id)
+        && let Some(first) = known.iter().find(|it| it.1 == *text)
+    {
+        *id = first.0;
+    }
+    expr.arguments_mut()
+        .iter_mut()
+        .for_each(|it| crate::parse::with_room(|| use_first_ids(it, known)));
 }
