@@ -794,7 +794,8 @@ fn only_the_bodies_that_differ_are_named() {
         )
     };
     let setup = format!(
-        "{PAYMENTS}; {}; CREATE MATERIALIZED VIEW sums AS SELECT fax, sum(amount) FROM payments JOIN drafts USING (id) GROUP BY 1",
+        "{PAYMENTS}; {}; CREATE MATERIALIZED VIEW sums AS SELECT fax, sum(amount) FROM payments JOIN drafts USING (id) GROUP BY 1;
+         CREATE EXTENSION citext; CREATE VIEW named AS SELECT nullif(fax::citext, 'none') FROM payments",
         definitions(100, "public")
     );
     on_both(&setup, |it| {
@@ -842,4 +843,12 @@ fn a_way_back_goes_on_after_a_switchover_and_is_missed_after_a_failover() {
     drop(tools);
     succeed(&mut pair.command(0, "promote --accept-loss --from"));
     eventually("it is missed", || has_stopped(0));
+}
+
+#[test]
+fn columns_in_another_order_are_named() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.change_source("ALTER TABLE payments ADD fee int, ADD tax int");
+    it.target("ALTER TABLE payments ADD tax int, ADD fee int");
+    assert_eq!(old_rights(&it), ["another order of columns in public.payments for PUBLIC"]);
 }

@@ -5,6 +5,11 @@ use postgres::Client;
 use crate::Error;
 use crate::notes::database_of;
 
+/// NULLIF and its like find an extension's operator only by the path. What follows must qualify every name.
+pub(super) const PATH_OF_EXTENSIONS: &str = "
+    SELECT set_config('search_path', string_agg(DISTINCT quote_ident(nspname), ', '), true)
+    FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace";
+
 /// A temporary object that takes the texts.
 #[derive(Default)]
 pub(super) struct Twin {
@@ -43,10 +48,7 @@ impl Twin {
              ALTER FUNCTION pg_temp.reprint OWNER TO {reader}; {}",
             handover.unwrap_or_default()
         ))?;
-        // NULLIF and its like find an extension's operator only by the path.
-        trial.batch_execute(
-            "SELECT set_config('search_path', string_agg(DISTINCT extnamespace::regnamespace::text, ', '), true) FROM pg_extension",
-        )?;
+        trial.batch_execute(PATH_OF_EXTENSIONS)?;
         // Nothing follows this in the transaction, since that code may have changed a setting or the function.
         match trial
             .query_one("SELECT pg_temp.reprint($1, $2, $3)", &[&self.change, &text, &self.print])

@@ -128,6 +128,7 @@ pub(super) fn only_on_postgres(
     old.extend(of_inheritance(postgres, tidepool)?);
     let mut extra = Vec::from_iter(surplus(&theirs, &ours));
     extra.extend(bodies::that_differ(postgres, tidepool)?);
+    extra.extend(of_orders_of_columns(postgres, tidepool)?);
     extra.extend(on_dropped_lenders(postgres, &theirs, &ours)?);
     extra.extend(of_dropped_triggers(postgres, tidepool)?);
     extra.extend(surplus(&by_default(postgres)?, &by_default(tidepool)?));
@@ -217,6 +218,21 @@ fn of_owners(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>,
         ours.get(object).is_some_and(|new| new != old && !are_superusers(new))
     });
     Ok(theirs.into_iter().map(|(object, role)| (role, format!("ownership of {object}"))).collect())
+}
+
+/// An INSERT that names no columns would fill others. The stream and the comparison go by names, so neither notices.
+fn of_orders_of_columns(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>, Error> {
+    let sql = "SELECT nspname || '.' || relname, array_agg(attname::text ORDER BY attnum)
+        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relkind IN ('r', 'p') AND nspname !~ '^pg_' AND nspname <> 'information_schema' AND attnum > 0 AND NOT attisdropped
+        GROUP BY 1";
+    let (mut theirs, ours) =
+        (by_name::<Vec<String>>(postgres, sql)?, by_name::<Vec<String>>(tidepool, sql)?);
+    theirs.retain(|table, old| ours.get(table).is_some_and(|new| new != old));
+    Ok(theirs
+        .into_keys()
+        .map(|it| ("PUBLIC".into(), format!("another order of columns in {it}")))
+        .collect())
 }
 
 fn by_name<T: FromSqlOwned>(client: &mut Client, sql: &str) -> Result<BTreeMap<String, T>, Error> {
