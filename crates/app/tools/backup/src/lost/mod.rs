@@ -156,7 +156,11 @@ async fn prepare(
     };
     if let Some(earlier) = rows.as_ref().filter(|_| has_large) {
         let is_lost = |it: &Change| intent_of(it).is_some_and(|it| outline.outcomes.has(it.writer));
-        let visit = |row, change| is_lost(&change).then(|| want(row, change)).unwrap_or_default();
+        let visit = |row, change| {
+            if is_lost(&change) {
+                want(row, change)
+            }
+        };
         if consult(past, async |_| earlier.replay(visit).await).await.is_none() {
             rows = None;
         }
