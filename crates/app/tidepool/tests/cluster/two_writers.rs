@@ -224,3 +224,50 @@ fn a_backup_whose_sites_file_is_lost_still_heeds_a_claim() {
     assert!(fail(&mut pair.command(0, "backup --follow --paired --to")).contains("has taken over"));
     await_closing(&pair, 0);
 }
+
+#[test]
+fn a_replaced_site_does_not_end_its_pairing_before_it_is_deposed() {
+    let pair = Pair::small();
+    drop(pair.tools());
+    succeed(&mut pair.command(1, "promote --accept-loss --from"));
+    for line in ["backup --retire --to", "backup --retire --unpair --to"] {
+        assert!(fail(&mut pair.command(0, line)).contains("what only it has"));
+    }
+    pair.sites[0].kill("node0");
+    pair.sites[0].up();
+    await_closing(&pair, 0);
+}
+
+#[test]
+fn retiring_the_old_copy_of_a_repository_leaves_the_sites_paired() {
+    let mut pair = Pair::small();
+    pair.tools().into_iter().for_each(stop);
+    let old = std::mem::replace(&mut pair.archive, pair.sites[0].scratch().join("moved"));
+    succeed(Command::new("cp").arg("-a").arg(&old).arg(&pair.archive));
+    let _tools = pair.tools();
+    let retire = || succeed(pair.sites[0].tidepool(&words("backup --retire --to")).arg(&old));
+    assert!(retire().contains("was keeping nothing"));
+    // So it looks once the live repository has begun another series.
+    files(&old).iter().filter(|it| it.is_dir()).for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    assert!(retire().contains("was keeping nothing"));
+    succeed(&mut pair.command(1, "promote --accept-loss --from"));
+    await_closing(&pair, 0);
+}
+
+#[test]
+fn a_claim_that_led_to_no_takeover_does_not_count_after_a_new_pairing() {
+    let pair = Pair::small();
+    let [mut backup, standby] = pair.tools();
+    drop(standby);
+    // What a promotion leaves that was interrupted just after its claim.
+    let rehearsal = pair.sites[1].scratch().join("rehearsal");
+    succeed(Command::new("cp").arg("-a").arg(&pair.archive).arg(&rehearsal));
+    succeed(pair.sites[1].tidepool(&words("promote --accept-loss --from")).arg(&rehearsal));
+    std::fs::copy(rehearsal.join(claim(&pair, 1).file_name().unwrap()), claim(&pair, 1)).unwrap();
+    await_closing(&pair, 0);
+    eventually("it is deposed", || backup.has_ended());
+
+    succeed(&mut pair.command(0, "promote --accept-loss"));
+    pair.tool(0).output_line();
+    assert!(claim(&pair, 2).exists());
+}

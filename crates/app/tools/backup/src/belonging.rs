@@ -30,7 +30,9 @@ pub(crate) struct Cursors {
     absent: Vec<u32>,
     /// Those of `absent` that have stored a segment, if the place is a directory.
     unmounted: Vec<u32>,
-    /// Whether it has a series that has gone on under another name.
+    /// Those of `whole` that have another name: another spelling of this place's, or that of a copy which is just taking over.
+    renamed: Vec<u32>,
+    /// Whether the cluster's commits go on only under other names.
     pub is_old_copy: bool,
     has_series: bool,
 }
@@ -47,23 +49,41 @@ impl Cursors {
         let here = if let Some(archive) = archive { archive.homed_series().await? } else { vec![] };
         let is_directory = archive.is_none_or(Archive::is_directory);
         let mut cursors = Cursors { has_series: !here.is_empty(), ..Cursors::default() };
+        let mut goes_on_elsewhere = false;
         for (&tag, cursor) in spool.cursors.iter().filter(|it| it.1.terms.is_followed) {
             let is_namesake = cursor.shares_name_with(terms);
             match here.iter().find(|it| it.tag() == Some(tag)) {
-                Some(series) if reaches(series, cursor.stored).await? => cursors.whole.push(tag),
+                Some(series) if reaches(series, cursor.stored).await? => {
+                    cursors.whole.push(tag);
+                    cursors.renamed.extend((!is_namesake).then_some(tag));
+                }
                 Some(_) if is_namesake => cursors.shortened.push(tag),
                 Some(_) => cursors.is_old_copy = true,
                 None if is_namesake => {
                     cursors.absent.push(tag);
                     cursors.unmounted.extend((is_directory && !cursor.is_in_doubt).then_some(tag));
                 }
-                None => {}
+                None => goes_on_elsewhere = true,
             }
         }
+        cursors.is_old_copy |= goes_on_elsewhere && cursors.absent.is_empty();
         if cursors.has_own() {
             (cursors.absent, cursors.unmounted, cursors.is_old_copy) = Default::default();
         }
         Ok(cursors)
+    }
+
+    /// The same, once a backup that runs under another name has shown where it stores.
+    pub async fn settled(
+        source: &Target,
+        archive: Option<&Archive>,
+        terms: &Terms,
+    ) -> Result<Cursors, Error> {
+        let first = Cursors::of(source, archive, terms).await?;
+        match advances(source, &first.renamed).await? {
+            true => Cursors::of(source, archive, terms).await,
+            false => Ok(first),
+        }
     }
 
     pub fn has_own(&self) -> bool {

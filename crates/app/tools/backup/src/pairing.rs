@@ -124,12 +124,13 @@ impl Pairing {
         let surveys = survey::all(archive).await?;
         let paired = surveys.iter().filter(|it| it.reign().is_some());
         let last = paired.max_by_key(|it| it.reach()).and_then(Survey::reign);
-        let mut term = Claim::last_term(archive).await?.max(last.map_or(0, |it| it.term));
-        // It has stepped down, and was opened behind the place's back. Nothing of that term may count any more.
-        if let Some(Reign { term: ended, event: Some(Event::Handover) }) = last
+        let (claimed, reigned) = (Claim::last_term(archive).await?, last.map_or(0, |it| it.term));
+        let mut term = claimed.max(reigned);
+        // It was opened behind the place's back, after a step-down or a claim that led to no takeover. Those must not count any more.
+        if (claimed > reigned || last.is_some_and(|it| it.event == Some(Event::Handover)))
             && !matches!(target.state().await?.map(|it| it.stage), Some(Stage::Following(_)))
         {
-            term = ended + 1;
+            term += 1;
             let (token, series) = (Claim::token_for(target, term).await?, series.name.clone());
             Claim { token, series, is_forced: false, through: None }.make(archive, term).await?;
             slots::forget(archive, term).await;

@@ -252,7 +252,7 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
         Err(Error::NoBackup(_)) => None,
         archive => Some(archive?),
     };
-    let mut cursors = Cursors::of(&source, archive.as_ref(), &options.terms()).await?;
+    let mut cursors = Cursors::settled(&source, archive.as_ref(), &options.terms()).await?;
     let tags = cursors.retirable(&source).await?;
     let pairing = match &archive {
         Some(archive) if cursors.is_old_copy || is_behind_standby(&source, archive).await? => None,
@@ -266,6 +266,19 @@ pub async fn retire(cluster: ClusterOptions, options: &BackupOptions) -> Result<
         && pairing.expect_no_successor(archive).await.is_ok()
     {
         return Err(Error::NoFirstSite);
+    }
+    // Only its pairing keeps a site that has been replaced closed, until it is deposed.
+    if let Some((pairing, archive)) = pairing
+        && !matches!(source.state().await?.map(|it| it.stage), Some(Stage::Deposed { .. }))
+        && Pairing::expect_original(&source).await.is_ok()
+    {
+        match pairing.look_out(&source, archive).await {
+            Err(Error::Deposed) => return Err(Error::Deposed),
+            Err(error) if !options.unpair && !matches!(error, Error::IsCopying) => {
+                return Err(error);
+            }
+            _ => {}
+        }
     }
     for &tag in &tags {
         let end =
