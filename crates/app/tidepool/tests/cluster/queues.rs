@@ -208,3 +208,34 @@ fn a_claim_goes_by_its_snapshot_and_checks_a_newer_version_again() {
         assert_eq!(rows(&mut worker, &claim), ["600|new"]);
     }
 }
+
+#[test]
+fn a_claim_does_not_follow_a_unique_key_to_a_row_that_got_it_later() {
+    let cluster = start("--nodes 2 --threads 1");
+    let (mut worker, mut clerk) = (cluster.connect(0), cluster.connect(1));
+    rows(
+        &mut clerk,
+        "CREATE TABLE payouts (id int PRIMARY KEY, account int, is_ready bool); CREATE UNIQUE INDEX ON payouts (account) WHERE is_ready;
+         INSERT INTO payouts SELECT id, 0, id = 1 FROM generate_series(1, 3000) id;
+         CREATE TABLE held AS SELECT generate_series(1, 9000) id; ANALYZE",
+    );
+    // Payout 2 is ready only while its account is held.
+    let pass = |from: u32, to: u32| {
+        format!(
+            "UPDATE payouts SET is_ready = false WHERE id = {from}; UPDATE payouts SET is_ready = true WHERE id = {to}"
+        )
+    };
+    let changes = [
+        pass(1, 2) + "; INSERT INTO held VALUES (0)",
+        pass(2, 1) + "; DELETE FROM held WHERE id = 0",
+    ];
+    let claim = "SELECT id FROM payouts WHERE is_ready AND account NOT IN (TABLE held) ORDER BY account LIMIT 1 FOR UPDATE SKIP LOCKED";
+    std::thread::scope(|scope| {
+        let claiming =
+            scope.spawn(|| (0..100).for_each(|_| assert_ne!(rows(&mut worker, claim), ["2"])));
+        while !claiming.is_finished() {
+            changes.iter().for_each(|sql| drop(rows(&mut clerk, sql)));
+        }
+    });
+    assert_eq!(rows(&mut worker, claim), ["1"]);
+}

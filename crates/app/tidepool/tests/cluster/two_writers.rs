@@ -160,7 +160,9 @@ fn root_leaves_only_files_that_the_services_can_read() {
     if home.path().metadata().unwrap().uid() != 0 {
         return eprintln!("skipped: it needs root");
     }
-    std::fs::set_permissions(&home, PermissionsExt::from_mode(0o755)).unwrap();
+    // The services get there by a group that is not their files'.
+    std::os::unix::fs::chown(&home, None, Some(SERVICE - 1)).unwrap();
+    std::fs::set_permissions(&home, PermissionsExt::from_mode(0o750)).unwrap();
     pair.archive = home.path().join("archive");
     drop(pair.tools());
     for file in all_beneath(&pair.archive) {
@@ -250,8 +252,7 @@ fn retiring_the_old_copy_of_a_repository_leaves_the_sites_paired() {
     // So it looks once the live repository has begun another series.
     files(&old).iter().filter(|it| it.is_dir()).for_each(|it| std::fs::remove_dir_all(it).unwrap());
     assert!(retire().contains("was keeping nothing"));
-    succeed(&mut pair.command(1, "promote --accept-loss --from"));
-    await_closing(&pair, 0);
+    pair.switch_to(1);
 }
 
 #[test]

@@ -348,7 +348,7 @@ impl Archive {
         let store = store.clone();
         let putting =
             async move { store.put_opts(&path, bytes.into(), mode.into()).await.map(drop) };
-        let Some(owner) = self.owner else { return putting.await };
+        let Some(owner) = self.owner.clone() else { return putting.await };
         let store = "the directory, as its owner";
         owner
             .does(putting)

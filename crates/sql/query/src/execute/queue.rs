@@ -83,15 +83,15 @@ impl<'p> QueueScan<'p> {
         }
         // The holder of a row needs its entry to commit. So those go back before the statement can wait.
         for (key, entry) in batch.iter() {
-            let at = self.row_key(key, entry)?;
-            if let Some(row) = self.lock_row(&at, run).await? {
+            let (at, taken) = (self.row_key(key, entry)?, RowKey { tree, key: key.into() });
+            if self.is_snapshots_entry(&taken, &at, run).await?
+                && let Some(row) = self.lock_row(&at, run).await?
+            {
                 self.taken.push_back((at, row));
                 self.misses = 0;
             } else {
                 self.misses += 1;
-                host.transaction()
-                    .unlock_all_unused(&[RowKey { tree, key: key.into() }, at])
-                    .await?;
+                host.transaction().unlock_all_unused(&[taken, at]).await?;
             }
         }
         Ok(())
@@ -132,6 +132,15 @@ impl<'p> QueueScan<'p> {
 
     fn table(&self) -> TreeId {
         self.scan.of.table.tree
+    }
+
+    /// A unique key may have gone to another row since the snapshot.
+    async fn is_snapshots_entry(&self, entry: &RowKey, at: &RowKey, run: &Run<'p>) -> Result<bool> {
+        if self.scan.access.index.is_none() || run.view().newer_version(entry).is_none() {
+            return Ok(true);
+        }
+        let seen = run.view().get(entry).await?;
+        Ok(seen.map(|it| self.row_key(&entry.key, &it)).transpose()?.as_ref() == Some(at))
     }
 
     /// An index entry's lock only keeps other takers away. Anyone may have locked its row.
