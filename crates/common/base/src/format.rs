@@ -12,6 +12,7 @@
 //! 1. Raise [`Format::NEWEST`], unless this release has done so.
 //! 2. Add a variant at the end of its enum, and make it only once the cluster is in the new format. Until then a feature
 //!    that needs it gives 0A000. A *message* may instead gain a field at its very end, where the last release does not look.
+//!    A new *question* may be asked at once, if the asker does without the answer when the last release hangs up.
 //! 3. A release later, raise [`Format::OLDEST`] and delete the old writer. The old reader of a stored form stays.
 //!
 //! Formats 4 to 15 came before these contracts. This release reads what they stored, but can't run beside them.
@@ -26,7 +27,7 @@ pub struct Format(pub u8);
 impl Format {
     /// The oldest that this release can write. A cluster in an earlier one moves to it when it is opened.
     pub const OLDEST: Format = Format(16);
-    pub const NEWEST: Format = Format(16);
+    pub const NEWEST: Format = Format(17);
 }
 
 impl fmt::Display for Format {

@@ -154,9 +154,12 @@ fn messages(mut output: &[u8]) -> impl Iterator<Item = Message<'_>> {
     })
 }
 
+/// Of an error that the node has made. One that a routine raises may have any state, and quote a row.
 fn state_of((kind, body): Message<'_>) -> Option<&[u8]> {
-    let mut fields = body.split(|&byte| byte == 0).filter(|_| kind == b'E');
-    fields.find_map(|field| field.strip_prefix(b"C"))
+    let field = |tag| body.split(|&byte| byte == 0).find_map(|it| it.strip_prefix(tag));
+    let is_from_raise =
+        || field(b"W").is_some_and(|it| SqlError::is_from_raise(&String::from_utf8_lossy(it)));
+    (kind == b'E' && !is_from_raise()).then(|| field(b"C")).flatten()
 }
 
 fn is_harmless(message: Message<'_>) -> bool {

@@ -59,8 +59,6 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
-    /// Whether a routine wrote its message, which may then quote anything.
-    pub is_from_raise: bool,
     /// Set if the engine raised it.
     #[serde(skip)]
     pub engine: Option<EngineError>,
@@ -113,6 +111,11 @@ impl SqlError {
             None => line.to_string(),
         });
         self
+    }
+
+    /// Whether a routine may have written the code and the message of an error with that context. They can then say anything.
+    pub fn is_from_raise(context: &str) -> bool {
+        context.contains(" at RAISE")
     }
 
     pub fn with_table(mut self, schema: impl Into<String>, table: impl Into<String>) -> SqlError {

@@ -143,20 +143,24 @@ fn nor_does_the_only_node_once_another_has_taken_its_place() {
 #[test]
 fn it_grants_no_lock_to_a_request_that_has_waited_since_before() {
     const ROW: &str = "BEGIN; SELECT balance FROM account WHERE id = 1 FOR UPDATE";
+    // A routine can quote a row in an error of any state.
+    const RAISING: &str = "DO $$ BEGIN PERFORM FROM held WHERE id = 1 FOR UPDATE;
+        RAISE serialization_failure; END $$";
     let cluster = start("--nodes 2 --threads 1");
     cluster.terminate("node1");
     let machine = Machine::new(&cluster, "node0");
     let mut watcher = cluster.connect(0);
     rows(&mut watcher, SCHEMA);
-    let pairs = [ROW, "SELECT pg_advisory_lock(1)"].map(|lock| {
+    let (advisory, held) = ("SELECT pg_advisory_lock(1)", "BEGIN; SELECT FROM held FOR UPDATE");
+    let pairs = [(ROW, ROW), (advisory, advisory), (held, RAISING)].map(|(lock, request)| {
         let [mut holder, mut waiter] = [(); 2].map(|()| raw(&cluster, 0));
         holder.query(lock).lines();
-        waiter.query(lock).send();
+        waiter.query(request).send();
         (holder, waiter)
     });
     // Its own answer is confirmed after their requests came.
     let waiting = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
-    eventually("both wait", || watcher.query(waiting, &[]).unwrap().len() == 2);
+    eventually("all wait", || watcher.query(waiting, &[]).unwrap().len() == 3);
 
     let frozen = machine.freeze();
     cluster.restart("node1");

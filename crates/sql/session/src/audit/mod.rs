@@ -67,7 +67,8 @@ impl Session {
             return tracing::warn!(user = self.login.role.name, "denied");
         }
         let statement = crate::statistics::text::normalize(&self.activity.lock().query);
-        let reason = if error.is_from_raise { "raised by a routine" } else { &error.message };
+        let is_from_raise = error.context.as_deref().is_some_and(SqlError::is_from_raise);
+        let reason = if is_from_raise { "raised by a routine" } else { &error.message };
         tracing::warn!(
             target: "audit",
             user = self.login.role.name,

@@ -50,7 +50,6 @@ impl Machine<'_> {
             Some(_) => SqlState::SUCCESSFUL_COMPLETION,
         });
         report.message = message.or(name).unwrap_or_else(|| report.state.to_string());
-        report.is_from_raise = true;
         let Some(severity) = raise.severity else { return Err(report) };
         self.frame.session.notice(severity, &report.with_context(self.place()));
         if self.frame.session.client.is_due() {
