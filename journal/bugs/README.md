@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
+Of 1037: 1008 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -27,11 +27,13 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [A store that restarted during a rotation let its data key be overwritten](restart-let-a-rotation-destroy-the-data-key.md) | fixed |
 | security | [The audit trail logged a password that was not called one](audit-logged-unnamed-passwords.md) | fixed |
 | security | [The audit trail logged a password that a block passed to a routine](audit-logs-a-password-that-a-block-passes-on.md) | fixed |
 | security | [The audit trail logged passwords](audit-logs-passwords.md) | fixed |
 | security | [The audit trail logged a password if its routine was spelled unusually](audit-missed-a-routine-by-its-spelling.md) | fixed |
 | security | [The audit trail lost records while their statements went on](audit-trail-failed-open.md) | fixed |
+| security | [The audit trail logged strings that it says it hides](audit-trail-showed-hidden-strings.md) | fixed |
 | security | [A node with a bare command line admitted cleartext from other machines](bare-node-admitted-cleartext.md) | fixed |
 | security | [Confined code read its caller's cursors](confined-code-reads-its-callers-cursor.md) | fixed |
 | security | [A dropped role's console login worked while no node answered](console-login-outlived-its-role.md) | fixed |
@@ -39,8 +41,10 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
+| security | [A grantee's imported trigger ran as its table's owner under `confine_code`](imported-trigger-ran-as-the-owner.md) | fixed |
 | security | [Under the shipped unit, journald dropped audit records](journald-drops-audit-records.md) | fixed |
 | security | [A trigger that its table's owner restored got the owner's rights](owner-restored-a-trigger-as-its-own.md) | fixed |
+| security | [A prepared SET still worked after NOSUPERUSER](prepared-set-outlived-the-superuser.md) | fixed |
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
 | security | [A restored trigger ran as its table's owner in spite of `confine_code`](restored-trigger-lost-its-maker.md) | fixed |
 | security | [A revoked certificate logged in if an older list came first](revoked-certificate-logs-in.md) | fixed |
@@ -48,8 +52,10 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
 | security | [Two spellings let a secret into the log and the statistics](secrets-in-execute-and-set.md) | fixed |
 | security | [A stalled log lost the record of a COMMIT](stalled-log-loses-a-commits-record.md) | fixed |
+| security | [The statistics views counted rows that a partitioned table's policy hides](statistics-counted-hidden-rows-of-partitions.md) | fixed |
 | security | [An ordinary role's code ran as the superuser in spite of `confine_code`](stored-code-escapes-confinement.md) | fixed |
 | security | [`tableoid` and the WHERE of COPY revealed withheld columns](tableoid-and-copy-revealed-columns.md) | fixed |
+| security | [Every certificate in a file of authorities was taken for a root](trusted-certificates-were-all-roots.md) | fixed |
 | security | [A setting's value reached the statistics and the log if it had no quotes](unquoted-value-of-a-stored-setting-was-kept.md) | fixed |
 | security | [A view told its row's partition](view-tells-its-rows-partition.md) | fixed |
 | security | [Five ways to use a watched table left no proper record](ways-round-the-audit-trail.md) | fixed |
@@ -58,8 +64,10 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |
 | promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
 | promise | [The login throttle stayed on, and a superuser waited behind a storm](login-throttle-stays-on.md) | fixed |
+| promise | [A byte order mark made another secret, and PSS had no channel binding](ordinary-secrets-and-certificates-misread.md) | fixed |
 | promise | [A statement could not be prepared by a role that may not run it](prepare-needed-the-rights-of-its-execution.md) | fixed |
 | promise | [RETURNING of a constant needed SELECT on a view with an INSTEAD OF trigger](returning-needed-select-on-a-view.md) | fixed |
+| promise | [A silent directory or name server failed logins that another could answer](silent-directory-kept-others-out.md) | fixed |
 | promise | [Clients with an old password locked out those with the new one](stale-password-locked-the-application-out.md) | fixed |
 | promise | [A stored setting that no longer applied kept libpq from logging in](stale-setting-locked-a-role-out.md) | fixed |
 | promise | [Any role could watch other roles' loads, index builds and sessions](views-showed-other-roles-work.md) | fixed |
@@ -69,11 +77,14 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [Listeners on two nodes heard commits in different orders](listeners-hear-different-orders.md) | fixed |
+| wrong | [SKIP LOCKED saw half of a commit](taker-read-no-single-moment.md) | fixed |
 
 ## backups
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [A claim that led to no takeover counted after the primary was paired anew](abandoned-claim-counted-later.md) | fixed |
+| loss | [The files of an abandoned step-down still counted](abandoned-step-down-still-counted.md) | fixed |
 | loss | [Any cluster could take over a place with an archive of `01ec486`](any-cluster-takes-over-an-old-place.md) | fixed |
 | loss | [Two ordinary UPDATEs of one row made a backup unrestorable](archive-cannot-apply-a-set-then-an-add.md) | fixed |
 | loss | [A backup looked healthy after its place had lost files](archive-goes-away-under-the-backup.md) | fixed |
@@ -82,20 +93,26 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A backup of a standby restored tables that shared their rows](backup-of-a-standby.md) | refused |
 | loss | [A complete backup restored a table empty](backup-of-a-table-dropped-while-read.md) | fixed |
 | loss | [A backup went on in an archive that had lost its end](backup-resumes-over-a-gap.md) | fixed |
+| loss | [A backup took a bare mount point for its repository](backup-started-on-a-bare-mount-point.md) | fixed |
 | loss | [A clone could hide the last segment of a backup that was killed](clone-hides-the-last-segment.md) | fixed |
 | loss | [A clone that had run on the last release took the original's place](clone-of-the-last-release-took-the-place.md) | fixed |
 | loss | [A restore gave a clone's data for the original's](clone-shares-an-archive.md) | fixed |
 | loss | [Some clones still took over the original's place](clone-still-takes-over-the-place.md) | fixed |
 | loss | [A clone that lacked nothing took over the original's place](clone-takes-over-the-place.md) | fixed |
 | loss | [A clone took the original's place, and restores gave its rows unasked](clone-takes-the-place-unnoticed.md) | fixed |
+| loss | [A site that had stepped down acknowledged COMMIT PREPARED](commit-prepared-at-a-standby.md) | fixed |
 | loss | [A promotion freed a prepared transaction's table, and a backup left one out](copies-forget-a-prepared-transactions-trees.md) | fixed |
 | loss | [A copy led to its original by the addresses on its disk](copy-led-to-the-original-by-its-disk.md) | fixed |
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
+| loss | [A frozen backup dropped the moments of its outage](frozen-backup-dropped-the-moments-of-its-outage.md) | fixed |
+| loss | [A thousand restarts passed for an accepted loss](many-restarts-passed-for-an-accepted-loss.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
 | loss | [A backup did not sync the entry of the directory that it made](new-place-was-not-synced.md) | fixed |
+| loss | [A replaced primary stayed open unless one process read one file and got a commit through](old-primary-stayed-open.md) | fixed |
 | loss | [An orderly stop and a promotion lost acknowledged commits](orderly-stop-leaves-commits-unarchived.md) | fixed |
 | loss | [A standby was promoted from a place that lacked its archive](promote-accepts-a-place-without-the-archive.md) | fixed |
+| loss | [`promote` left a claim that the old site could not read](promote-left-files-that-no-one-could-read.md) | fixed |
 | loss | [`promote` took over from a site that was still in use](promotion-beside-a-busy-first-site.md) | fixed |
 | loss | [A planned promotion dropped the commits of a backup that was under way](promotion-did-not-wait-for-a-new-base.md) | fixed |
 | loss | [A promotion and a restore only warned of commits that they did without](promotion-only-warns-of-later-commits.md) | fixed |
@@ -105,18 +122,25 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A restore went on in a cluster that was made anew](restore-goes-on-in-a-new-cluster.md) | fixed |
 | loss | [A restore missed that its disks were put back while it wrote pages](restore-misses-disks-put-back-among-pages.md) | fixed |
 | loss | [A restore overwrote the tables that a client had made meanwhile](restore-overwrites-a-clients-tables.md) | fixed |
+| loss | [`backup --retire` ended a pairing that kept two sites from writing](retire-ended-a-pairing-that-was-needed.md) | fixed |
+| loss | [Retiring the old copy of a moved repository broke the live one](retiring-an-old-copy-broke-the-live-repository.md) | fixed |
 | loss | [One silent node stopped the archive for seconds](silent-node-holds-the-archive-back.md) | fixed |
 | loss | [A silent node kept its sessions when its cluster became a standby, or was promoted](silent-node-keeps-its-sessions.md) | fixed |
 | loss | [A standby dropped what a transaction spilled into a table that it had just made](standby-drops-spilled-rows-of-new-trees.md) | fixed |
 | loss | [A standby took a one-off backup, and never followed](standby-follows-a-backup-that-has-ended.md) | fixed |
 | loss | [A standby went on in a cluster that was made anew or put back](standby-goes-on-in-a-new-cluster.md) | fixed |
+| loss | [A standby that had followed a clone was promoted unasked](standby-of-a-clone-was-promoted-unasked.md) | fixed |
 | loss | [A standby's turn could exceed the largest record](standby-turn-exceeds-a-record.md) | fixed |
+| loss | [A node that outlasted its stores opened a site that had been replaced](surviving-node-reopened-a-site.md) | fixed |
 | loss | [A restore gave a drill's data for production's](two-clusters-in-one-archive.md) | fixed |
 | loss | [Two overlapping runs of a restore applied increments twice](two-restores-add-twice.md) | fixed |
 | wrong | [A copy dropped the row locks of a large prepared transaction](copy-dropped-spilled-locks.md) | fixed |
 | wrong | [A restored or promoted cluster gave the ids of lost transactions again](heir-gave-lost-ids-again.md) | fixed |
+| wrong | [Ids repeated and times went back across a change of sites](ids-and-times-across-a-change-of-sites.md) | fixed |
+| wrong | [`lost-commits` did not tell the difference between two sites](lost-commits-was-not-the-difference.md) | fixed |
 | wrong | [A restore to a moment had commits from seconds later](restore-at-includes-later-commits.md) | fixed |
 | wrong | [`restore --at` missed that the clock had shown a time before](restore-at-missed-a-repeated-time.md) | fixed |
+| wrong | [`restore --at` vouched for a moment that a failover had lost](restore-vouched-for-a-lost-stretch.md) | fixed |
 | wrong | [At a standby, DDL on a partition changed a snapshot under its reader](standby-ddl-on-a-partition-passes-readers.md) | fixed |
 | wrong | [A standby kept what was made while its backup was checked](standby-mixes-in-what-was-made-meanwhile.md) | fixed |
 | wrong | [A reader at a standby misses the rows of a partition that has just been added](standby-reader-misses-a-new-partition.md) | fixed |
@@ -145,6 +169,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`promote` still had to reach every node, to renumber it](renumbering-needed-every-node.md) | fixed |
 | stop | [A segment that was written anew stopped the standby](rewritten-segment-stops-the-standby.md) | fixed |
 | stop | [A rolling restart broke the archive](rolling-restart-broke-the-archive.md) | fixed |
+| stop | [Root's `promote` was denied a repository that the services reach by a second group](root-lacked-the-services-groups.md) | fixed |
 | stop | [After `add-stores`, a running backup and an old store's console never heard of new nodes](short-list-finds-no-new-nodes.md) | fixed |
 | stop | [A backup that was away for seconds under load started a new folder](short-restart-under-load-broke-the-archive.md) | fixed |
 | stop | [A single backup gave up when its bucket was busy for seconds](single-backup-ends-at-a-short-outage.md) | fixed |
@@ -154,11 +179,13 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [One unreadable folder stopped backups, and restores of the others](unreadable-folder-stops-backup-and-restore.md) | fixed |
 | promise | [While one backup was away, another's archive needed `--accept-loss`](absent-backup-makes-another-seem-behind.md) | fixed |
 | promise | [Giving up stores that don't vote left a series running over lost commits](accepted-loss-does-not-end-a-series.md) | fixed |
+| promise | [A backup that was away never caught up](backup-that-was-away-never-caught-up.md) | fixed |
 | promise | [A bad sector in the archive passed for cold storage](bad-sector-passed-for-cold-storage.md) | fixed |
 | promise | [`tidepool check` compared indexes in the first database only](check-passes-over-other-databases.md) | fixed |
 | promise | [`tidepool check` could report a break in a chain of leaves that had none](check-reports-a-false-break.md) | fixed |
 | promise | [A copy of a paired site's disks could act as that site](copy-stands-for-a-paired-site.md) | fixed |
 | promise | [A base of this release could lack a prepared transaction's tree unnoticed](every-base-was-excused-a-tree.md) | fixed |
+| promise | [Three commands of sites went by stale or borrowed facts](misleading-commands-of-sites.md) | fixed |
 | promise | [A clone that was moved in its upgrade took the original's place](moved-clone-took-the-place.md) | fixed |
 | promise | [A backup to another machine's directory of the same name waited as a spare](namesake-directory-passes-for-a-spare.md) | fixed |
 | promise | [After a switchover, the new site's backup could be refused its place](new-site-lacks-the-last-note.md) | fixed |
@@ -171,6 +198,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A rollout left a paired site read-only while its backup was away](rollout-closes-a-paired-site.md) | fixed |
 | promise | [A second `promote` ended every session](second-promote-ends-every-session.md) | fixed |
 | promise | [A sound backup of the last release was refused as incomplete](sound-backup-of-the-last-release-is-refused.md) | fixed |
+| promise | [The spool stored a dead node's log with every batch, and counted a failed batch twice](spool-stored-a-dead-log-again-and-again.md) | fixed |
 | promise | [A standby exited while it waited for a reader](standby-dies-before-its-max-delay.md) | fixed |
 | promise | [A standby took LISTEN, NOTIFY and any LOCK](standby-took-listen-and-lock.md) | fixed |
 | promise | [The status missed a standby, or called a promoted cluster one](status-mistook-the-standby.md) | fixed |
@@ -218,6 +246,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A drain told a driver to retry a payment that had committed](drain-says-retry.md) | fixed |
 | promise | [A failed COPY left a listener deaf](failed-copy-deafens-a-listener.md) | fixed |
 | promise | [Half a request turned the idle timeouts off](half-a-request-stops-the-idle-timeout.md) | fixed |
+| promise | [A long pipeline began after its client had given up in the queue](long-pipeline-outlives-its-client.md) | fixed |
 | promise | [A transaction manager was not told why its connection ended](manager-is-not-told-why.md) | fixed |
 | promise | [After a reload, HAProxy never found a node that had vanished](reloaded-haproxy-misses-a-vanished-node.md) | fixed |
 | promise | [A second Execute of SHOW, FETCH or EXECUTE got 55000](second-execute-of-show-fails.md) | fixed |
@@ -232,6 +261,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| wrong | [A lazy increment was committed to the row that had taken its key](booking-lands-on-another-row.md) | fixed |
 | wrong | [`clock_timestamp()` went backwards from one holder of a row to the next](clock-goes-back-under-a-lock.md) | fixed |
 | wrong | [After all nodes had restarted, a row's next holder read an earlier time than its last](clock-went-back-after-a-full-restart.md) | fixed |
 | wrong | [A CALL that had committed was told to retry](committed-but-told-to-retry.md) | fixed |
@@ -243,6 +273,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
 | wrong | [A follower used an older function than its predecessor](follower-misses-ddl.md) | fixed |
 | wrong | [A foreign key's check ignored the holder that it had waited for](foreign-key-ignores-the-holder.md) | fixed |
+| wrong | [A row's next writer missed what its holder had left outside the rows](handed-row-before-definitions.md) | fixed |
 | wrong | [Under READ COMMITTED, WHEN OTHERS caught a 40001 that PostgreSQL never raises](handler-catches-a-doubt-about-a-row.md) | fixed |
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
@@ -253,6 +284,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [FOR KEY SHARE returned the row from before its wait](key-share-returns-the-old-row.md) | fixed |
 | wrong | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | fixed |
 | wrong | [A later setting unlocked an earlier increment](later-setting-unlocks-an-increment.md) | fixed |
+| wrong | [A lazy transaction kept what it had learnt before its turn](lazy-transaction-learns-before-its-turn.md) | fixed |
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
 | wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
 | wrong | [A statement gave back a foreign key's lock, or kept locks that it had no use for](lock-is-given-back-by-another-statement.md) | fixed |
@@ -275,8 +307,11 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A twin passed for a row that had moved](twin-passes-for-a-moved-row.md) | fixed |
 | wrong | [A notification that was acknowledged before UNLISTEN never came](unlisten-drops-earlier-notifications.md) | fixed |
 | wrong | [`nextval` gave a value that was drawn before a later one was seen](values-drawn-ahead-go-stale.md) | fixed |
+| wrong | [A request that waited beside DDL read its earlier rows again](waiter-beside-ddl-reads-again.md) | fixed |
 | wrong | [A statement on a list of keys took a row that was inserted during its wait](waiter-takes-a-later-row.md) | fixed |
 | wrong | [A write that was sent behind a waiting one missed a REVOKE or a replaced function](write-goes-ahead-of-a-change-of-definition.md) | fixed |
+| wrong | [A node with a wrong clock broke the order of times between two right ones](wrong-clock-hides-right-times.md) | fixed |
+| stop | [A lazy draw that failed left its rank behind, and the retry ended the node](failed-draw-leaves-its-rank.md) | fixed |
 | stop | [A transaction waited for an id that it had discarded](transaction-waits-for-its-discarded-id.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [An advisory lock had a new holder while the old one was still connected](advisory-lock-moves-before-its-holder-hears.md) | fixed |
@@ -307,7 +342,9 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [NOWAIT and SKIP LOCKED failed for a shared increment that they did not need](shared-increment-refuses-free-rows.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
+| promise | [`statement_timestamp()` after a lazy increment failed where no second run was possible](statement-time-needs-a-second-run.md) | fixed |
 | promise | [A cancel ended the transaction of a tentative commit](tentative-commit-ended-at-a-cancel.md) | fixed |
+| promise | [The tests of skewed clocks shifted nothing](tests-of-skewed-clocks-shifted-nothing.md) | fixed |
 
 ## feed
 
@@ -315,8 +352,11 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | loss | [Advancing a slot hid that its consumer had lost commits](advance-hid-an-accepted-loss.md) | fixed |
 | loss | [After `accept-loss`, a subscriber silently skipped new commits](consumer-skipped-commits-after-an-accepted-loss.md) | fixed |
+| loss | [A consumer that named no position was not told of an accepted loss](consumer-without-a-position-was-not-told-of-a-loss.md) | fixed |
 | loss | [A slot's `failover` was accepted and ignored](failover-of-a-slot-is-ignored.md) | fixed |
+| loss | [The feed skipped a writer that waited while its table was published](feed-skips-a-writer-that-waited.md) | fixed |
 | loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
+| wrong | [The feed sent a `regclass` by a stale name](feed-sent-stale-names-of-objects.md) | fixed |
 | stop | [A deep row filter aborted each node that decoded it](row-filter-aborted-its-node.md) | fixed |
 | stop | [`statement_timeout` ended a replication stream](statement-timeout-ended-the-feed.md) | fixed |
 | stop | [A commit that could not be decoded kept back its neighbours](undecodable-commit-kept-back-its-neighbours.md) | fixed |
@@ -395,7 +435,10 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 
 | Kind | Bug | Outcome |
 |---|---|---|
+| loss | [A foreign key's lock erased its transaction's own parallel UPDATE](foreign-keys-lock-erased-a-parallel-update.md) | fixed |
+| loss | [A large transaction lost its last writes in a recovery](intents-resolved-before-late-ones.md) | fixed |
 | loss | [Intents were lost with a page that had moved](intents-were-lost-with-a-page-that-had-moved.md) | fixed |
+| loss | [A timeout at a transaction's first spill made it lose its own later updates](interrupted-first-spill-lost-later-updates.md) | fixed |
 | loss | [A write that ROLLBACK TO had undone was committed](rolled-back-write-commits.md) | fixed |
 | loss | [A large transaction loses a write that it made before a savepoint](write-before-a-savepoint-is-lost.md) | fixed |
 | wrong | [DECLARE CURSOR accepted a WITH that writes](cursor-runs-a-writing-with.md) | fixed |
@@ -443,7 +486,11 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A procedure that had committed still ended in 40001](committed-procedure-says-retry.md) | fixed |
 | wrong | [A taker whose commit failed, or whose client hung up, freed its rows one by one](failed-taker-freed-its-rows-one-by-one.md) | fixed |
 | wrong | [A false premise outlasted a wait for a table](false-premise-outlasts-a-wait-for-a-table.md) | fixed |
+| wrong | [NOWAIT and a try of an advisory lock were refused for a lock that was only a guess](guessed-lock-shows.md) | fixed |
 | wrong | [A cursor with FOR KEY SHARE omitted a row](key-share-cursor-omitted-a-row.md) | fixed |
+| wrong | [FOR KEY SHARE passed an update of a deferrable UNIQUE column](key-share-passes-a-deferrable-key.md) | fixed |
+| wrong | [A foreign key refused a parent that was replaced during the wait for another](later-parent-is-called-missing.md) | fixed |
+| wrong | [Under REPEATABLE READ, a foreign key passed a parent whose other unique column had changed](new-unique-value-is-no-change-of-key.md) | fixed |
 | wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
 | wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
@@ -460,12 +507,16 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [A query whose function waited for a row showed later commits](waiters-snapshot-moves-after-a-grant.md) | fixed |
 | wrong | [A row that grew wide made a waiter forget its wait](wide-row-makes-a-waiter-forget.md) | fixed |
 | stop | [A deferrable key's check waited for one who waited for it](deferrable-key-waited-for-its-own-waiter.md) | fixed |
+| stop | [A locker that foreign keys' checks kept overtaking stopped all updates of its row](starved-locker-stops-all-updates.md) | fixed |
 | promise | [A blind COMMIT could pass a commit that had entered the row before it](blind-commit-passes-a-commit-in-hand.md) | fixed |
 | promise | [A locking cursor made the lock of a row stronger that it passed over](cursor-strengthens-lock-of-own-increment.md) | fixed |
 | promise | [A deferrable UNIQUE key gave two errors that PostgreSQL does not](deferrable-key-gives-needless-errors.md) | fixed |
 | promise | [Another node's death failed a waiter whose row had been replaced just before its wait](eviction-failed-a-waiter-for-a-fresh-row.md) | fixed |
+| promise | [Under lazy increments, a deadlock of advisory locks got 40001](lazy-renames-an-advisory-deadlock.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
+| promise | [A pipelined transfer between two busy rows waited through seven queues](pipelined-transfer-queues-anew.md) | fixed |
 | promise | [A spilled transaction kept a deferrable key after ROLLBACK TO](spilled-transaction-keeps-a-deferrable-key.md) | fixed |
+| promise | [The loser of a race got 40001 at a later statement](wait-outlives-its-statement.md) | fixed |
 
 ## moving
 
@@ -473,6 +524,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | loss | [`go-back --accept-loss` left a quiet cluster open, and hung on a frozen one](accept-loss-misjudged-the-cluster.md) | fixed |
 | loss | [`go-back --accept-loss` overlooked a cluster that was still streaming](accept-loss-overlooks-a-stream.md) | fixed |
+| loss | [A closed side took DDL, `nextval`, and writes to later tables or as a replica](closed-side-took-ddl-and-replicas.md) | fixed |
 | loss | [A consumed slot said "retry" after a savepoint](consumed-slot-says-retry-after-a-savepoint.md) | fixed |
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
 | loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |
@@ -495,7 +547,9 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A call that had consumed a slot said "retry"](slot-is-consumed-by-a-call-that-says-retry.md) | fixed |
 | loss | [A superuser's write after a cutover or a return was lost](superuser-wrote-to-the-closed-side.md) | fixed |
 | loss | [`go-back` succeeded with other rows after a migration](way-back-diverges-after-a-schema-change.md) | fixed |
+| loss | [The way back ended at a switchover, and died unnoticed in a failover](way-back-ended-at-a-change-of-sites.md) | fixed |
 | loss | [The way back missed the tables of a new schema](way-back-misses-a-new-schema.md) | fixed |
+| security | [`go-back` returned to a superuser's views, inherited rights and old bodies](go-back-missed-owners-inheritance-and-bodies.md) | fixed |
 | security | [`go-back` ran an ordinary role's code as PostgreSQL's superuser](go-back-ran-a-domains-check.md) | fixed |
 | security | [`go-back` brought back revoked rights and old passwords](go-back-returned-revoked-rights.md) | fixed |
 | security | [A return gave back a definer's trigger that had been dropped](go-back-returns-a-definers-trigger.md) | fixed |
@@ -506,6 +560,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A plain import left a SECURITY DEFINER function open, if its body needed a key](import-left-a-late-function-open.md) | fixed |
 | security | [An imported database was more open than its source](import-loses-restrictions.md) | fixed |
 | security | [The members of a source's role named tidepool became members of the target's superuser](import-merges-a-role-with-the-first.md) | fixed |
+| security | [An import carried passwords that the source refuses](import-misread-the-rules-for-logins.md) | fixed |
 | security | [An import ran the field of a role's EXTRACT as SQL](import-ran-the-field-of-an-extract.md) | fixed |
 | security | [An import ran the source's checks with the importing role's rights](import-runs-checks-as-superuser.md) | fixed |
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
@@ -513,11 +568,13 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | security | [An import overwrote a role that another database used](import-takes-over-a-role.md) | fixed |
 | security | [An import ran what a role had written into its records](import-trusted-its-records.md) | fixed |
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
+| security | [An owner's stand-in escaped that owner's row policies](stand-in-escaped-row-policies.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
 | wrong | [`go-back --accept-loss` set a sequence to an account number](accept-loss-misreads-account-numbers.md) | fixed |
 | wrong | [`go-back --accept-loss` forced row security again, though a migration had lifted it](accept-loss-undoes-a-migration.md) | fixed |
 | wrong | [Changes were sent after their transaction had taken the table out of the publication](changes-after-unpublishing-are-sent.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
+| wrong | [A cutover called a table equal that had been written on the target](cutover-missed-a-write-to-the-target.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | fixed |
 | wrong | [A dump made domains, views and procedures before what they need](dump-is-out-of-order.md) | fixed |
 | wrong | [In a dump, `citext` turned case-sensitive, and what used `hstore` or `ltree` was lost](dump-loses-the-operators-of-extensions.md) | fixed |
@@ -528,6 +585,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [The feed joined one row's old key to another's new one](feed-pairs-the-wrong-rows.md) | fixed |
 | wrong | [Deleted rows were back after a cutover](follow-misses-deletes-under-another-identity.md) | fixed |
 | wrong | [A return undid a migration of triggers, row security or owners](go-back-undoes-a-migration.md) | fixed |
+| wrong | [An import changed results without a word](import-changed-results-unnamed.md) | fixed |
 | wrong | [After an import from 18, a deferred trigger ran as another role](import-changes-a-deferred-triggers-role.md) | fixed |
 | wrong | [An import changed generated values, and left materialized views out of date](import-changes-computed-values.md) | fixed |
 | wrong | [Materialized views were computed without the database's settings](import-computes-views-without-the-settings.md) | fixed |
@@ -565,6 +623,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [Two prepared increments could never be committed once their row had grown](prepared-increments-block-each-other.md) | fixed |
 | stop | [A purge of an unpublished table exhausted the capturing node](purge-of-an-unpublished-table-exhausts-a-node.md) | fixed |
 | stop | [A purge of wide rows overfilled the cache](purge-of-wide-rows-overfills-the-cache.md) | fixed |
+| stop | [With `target_session_attrs=read-write`, a cutover and `go-back` locked themselves out](read-write-url-locked-go-back-out.md) | fixed |
 | stop | [A plain import failed at its end on a materialized view, after a clean dry run](rehearsal-fills-views-as-the-importer.md) | fixed |
 | stop | [A rehearsal of a cutover never ended beside a new partition](rehearsal-waits-for-a-new-partition.md) | fixed |
 | stop | [A root's row filter met a partition's old columns](row-filter-meets-the-old-columns.md) | fixed |
@@ -636,15 +695,18 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`tidepool check` waited for ever behind a migration that waits for a prepared transaction](check-waited-behind-a-migration.md) | fixed |
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
+| stop | [A rollout stopped all nodes, though none could start again](rollout-stopped-nodes-that-could-not-start.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
 | promise | [`tidepool check` said that 204 sound stores did not answer](check-calls-all-stores-at-once.md) | fixed |
 | promise | [A rotation of the secret made `tidepool check` report pages that can't be read](check-during-a-rotation.md) | fixed |
+| promise | [A rollout passed over a store that was silent when it began](rollout-passed-over-a-store-that-was-back.md) | fixed |
 
 ## plans
 
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [A function in FROM ran for rows that an earlier LATERAL subquery dropped](lateral-guard-came-after-the-call.md) | fixed |
+| promise | [The workers of a write scanned in place of a GIN index](workers-of-a-write-lost-their-inverted-index.md) | fixed |
 
 ## privileges
 
@@ -719,6 +781,8 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | wrong | [A query string or a pipeline was told to retry after it had committed](request-says-retry-after-its-commit.md) | fixed |
+| stop | [A payment beside a temporary table ended its session](second-run-of-an-ended-transaction.md) | fixed |
+| promise | [A request was told to retry after it had made a slot or built an index](retry-after-a-slot-or-an-index.md) | fixed |
 
 ## snapshots
 
@@ -784,9 +848,12 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 |---|---|---|
 | wrong | [A session got only 57014, though its advisory locks had gone to another](cancel-hid-the-loss-of-advisory-locks.md) | fixed |
 | wrong | [A machine that was frozen with its clocks answered from its old cache](frozen-machine-served-stale-reads.md) | fixed |
+| wrong | [A frozen node granted a lock to a request that had been waiting](frozen-node-answered-its-waiters.md) | fixed |
+| wrong | [Two nodes that were frozen together confirmed each other](frozen-nodes-confirmed-each-other.md) | fixed |
 | wrong | [A paused machine served old reads though its time of day had been set right](lease-ignored-the-time-of-day.md) | fixed |
 | wrong | [An unknown outcome left a session half changed](unknown-outcome-left-the-session-half-changed.md) | fixed |
 | stop | [Advisory locks used up a node's descriptors](advisory-locks-used-up-descriptors.md) | fixed |
+| stop | [A crowd at one row stopped the thread that owns it](crowd-at-one-row-stops-its-owner.md) | fixed |
 | stop | [A death just after a large UPDATE kept every table waiting](death-after-large-writes.md) | fixed |
 | stop | [Evictions in a row replayed ever more, until nothing committed](evictions-in-a-row-replayed-ever-more.md) | fixed |
 | stop | [A command waited for ever if the first lookup of a name never ended](first-lookup-had-no-limit.md) | fixed |
@@ -796,9 +863,11 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [After an upgrade, each login in turn waited a second for a prepared transaction](logins-queued-behind-an-upgrades-step.md) | fixed |
 | stop | [One lost leaf of an unread index stopped the cluster](lost-index-page-stops-the-cluster.md) | fixed |
 | stop | [A few transfers that failed made all others queue](missing-rows-collapse-the-rate.md) | fixed |
+| stop | [A hot row that had moved was added up again for each waiter](moved-row-is-added-up-for-each-waiter.md) | fixed |
 | stop | [A node whose path passed only small packets was never evicted](node-passes-only-small-frames.md) | fixed |
 | stop | [A few waiters made a convoy at a busy payer's row](one-waiter-slows-every-chain.md) | fixed |
 | stop | [An OR of two long ANDs was planned past any timeout](or-of-long-ands-was-planned-without-end.md) | fixed |
+| stop | [A prepared transaction's lock on a lost page closed the whole cluster for good](prepared-lock-on-a-lost-page.md) | fixed |
 | stop | [Under overload, reports starved logins and commits](reports-starve-logins-and-commits.md) | fixed |
 | stop | [Sessions waited out the bound for the catalog one after another](sessions-wait-for-the-catalog-in-turn.md) | fixed |
 | stop | [A process that had failed could not end while its log was stalled](stalled-log-kept-a-failed-process-alive.md) | fixed |
@@ -814,10 +883,14 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A long `--checkpoint-seconds` stopped commits](long-checkpoint-lag-stops-commits.md) | fixed |
 | promise | [A node was demoted for its own exports](node-is-demoted-for-its-own-exports.md) | fixed |
 | promise | [A client whose machine had rebooted kept its locks](rebooted-client-keeps-its-locks.md) | fixed |
+| promise | [A replay read all that a log kept for a backup](replay-read-what-was-kept-for-a-backup.md) | fixed |
 | promise | [A recovery waited for ever for a page that all stores had lost](replay-waits-for-a-lost-page.md) | fixed |
+| promise | [Two silent stores among many got sound nodes evicted](silent-stores-get-sound-nodes-evicted.md) | fixed |
 | promise | [A sound node stayed on probation](sound-node-stays-on-probation.md) | fixed |
 | promise | [A timeout did not end a spill's or a slot's wait for the log](timeout-waits-for-a-slow-log.md) | fixed |
+| promise | [Unused channels held up a node's notifications](unused-channels-hold-up-notifications.md) | fixed |
 | promise | [A large statement waited twice for a page](wait-for-a-page-outlasts-its-bound.md) | fixed |
+| promise | [Inserts with ordered ids fell into waves after every epoch](waves-after-a-jump-of-the-ids.md) | fixed |
 
 ## statements
 
@@ -861,6 +934,7 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [Fixes of the binder and of copied definitions brought five bugs](fixes-of-the-binder-brought-bugs.md) | fixed |
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
+| wrong | [A function in FROM ran again for each outer row](function-in-from-ran-for-each-outer-row.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
 | wrong | [A group under `{0}` gave the whole match](group-that-is-never-repeated.md) | fixed |
 | wrong | [Grouping sets took two keys for one](grouping-sets-merged-two-keys.md) | fixed |
@@ -1009,7 +1083,9 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A cold start on two bad disks served before a witness that was in service](cold-start-serves-before-its-witness.md) | fixed |
 | loss | [In files of format 3, a client's bytes could pass for a batch](forged-batch-in-old-files.md) | fixed |
 | loss | [A client's bytes were replayed as a store's own records](forged-batch.md) | fixed |
+| loss | [A node's death lost inserts into a range that had just been emptied](heir-takes-pending-inserts-for-repeats.md) | fixed |
 | loss | [A witness that came late did not stop two bad disks](late-witness-goes-unheard.md) | fixed |
+| loss | [A node that was being stopped lost part of its last commit when another died](leaver-takes-late-installs-along.md) | fixed |
 | loss | [A list that named one store of three was taken for a quorum](node-lists-one-store.md) | fixed |
 | loss | [Two bad disks lose commits silently if no survivor has heard from the old one](old-disk-that-no-one-can-tell.md) | left |
 | loss | [An empty disk passed for whole if the first map that it heard was old](old-map-clears-an-empty-disk.md) | fixed |
@@ -1088,3 +1164,9 @@ Of 960: 931 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [No timeout ended a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
 | promise | [After an outage, two copies could share a zone for good](zone-does-not-get-its-share-back.md) | fixed |
+
+## transactions
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| wrong | [A node that woke from a freeze reported an old row in a routine's error](frozen-node-raised-an-old-row.md) | fixed |
