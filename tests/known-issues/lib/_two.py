@@ -1,0 +1,8 @@
+"""Small helpers for scripts with a few connections."""
+
+import select
+
+
+def has_answered(connection, seconds):
+    "Whether the query that was started on the connection has been answered within so many seconds."
+    return bool(select.select([connection.s], [], [], seconds)[0])
