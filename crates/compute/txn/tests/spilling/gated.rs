@@ -1,7 +1,7 @@
 //! The engine in memory, with a gate at which a test can hold requests of its choice.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
@@ -20,13 +20,15 @@ pub struct Gated {
     pub largest_commit_bytes: Cell<usize>,
     /// Once there is a list, only those in it lose their locks at their end.
     have_let_go: RefCell<Option<BTreeSet<TransactionId>>>,
+    /// That engine has no delegates, so each one's requests are made in its leader's name.
+    leaders: RefCell<BTreeMap<TransactionId, TransactionId>>,
 }
 
 impl Gated {
     pub fn new() -> Rc<Gated> {
-        let (wanted, held, largest_commit_bytes, have_let_go) = Default::default();
+        let (wanted, held, largest_commit_bytes, have_let_go, leaders) = Default::default();
         let engine = MemoryEngine::new();
-        Rc::new(Gated { engine, wanted, held, largest_commit_bytes, have_let_go })
+        Rc::new(Gated { engine, wanted, held, largest_commit_bytes, have_let_go, leaders })
     }
 
     /// Releases are messages in a cluster. From now on they arrive only if they are waited for.
@@ -41,6 +43,10 @@ impl Gated {
 
     pub fn open(&self) {
         assert!(!self.held.take().is_empty(), "no request came to the gate");
+    }
+
+    fn name_of(&self, transaction: TransactionId) -> TransactionId {
+        self.leaders.borrow().get(&transaction).copied().unwrap_or(transaction)
     }
 }
 
@@ -59,7 +65,17 @@ impl Engine for Gated {
         if let (Request::LetGo, Some(all)) = (&request, &mut *self.have_let_go.borrow_mut()) {
             all.insert(transaction);
         }
-        self.engine.submit(transaction, request);
+        let request = match request {
+            Request::Represent { leader, .. } => {
+                self.leaders.borrow_mut().insert(transaction, leader);
+                Request::Unlock(Vec::new())
+            }
+            Request::Spill { writer, writes } => {
+                Request::Spill { writer: self.name_of(writer), writes }
+            }
+            other => other,
+        };
+        self.engine.submit(self.name_of(transaction), request);
     }
 
     fn poll_reply(
@@ -69,7 +85,7 @@ impl Engine for Gated {
     ) -> Poll<Result<Reply, EngineError>> {
         match self.held.borrow().contains(&transaction) {
             true => Poll::Pending,
-            false => self.engine.poll_reply(transaction, context),
+            false => self.engine.poll_reply(self.name_of(transaction), context),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Transactions that spill, each step at a moment that the test chooses.
 
+mod delegates;
 mod gated;
 
 use std::pin::{Pin, pin};

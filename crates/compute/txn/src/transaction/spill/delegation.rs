@@ -3,8 +3,8 @@
 //! The leader cuts a statement's work into *pieces*, and gives each a range of steps, in order.
 //!
 //! **Invariants.** A piece counts only once the leader has accepted it, which it does in order, and only after all its
-//! intents have landed. The leader itself writes nothing while a piece is open. A delegate fails if it meets the write of a
-//! later piece, so what counts is what one writer would have made of the pieces in turn.
+//! intents have landed. The leader itself writes nothing while a piece is open. A delegate fails if it meets the write of
+//! another's open piece, so what counts is what one writer would have made of the pieces in turn.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -75,9 +75,11 @@ pub struct Assignment {
 /// What a delegate's spills must heed.
 pub(super) struct Delegate {
     steps: Range<Step>,
-    /// The keys that it has locked for each piece that may still be undone.
+    /// The pieces before this one have been accepted, and so have landed in full.
+    first_open: PieceId,
+    /// The keys that it has locked for each of its pieces from that one on.
     locked: VecDeque<(PieceId, Vec<RowKey>)>,
-    has_met_later_piece: bool,
+    has_met_open_piece: bool,
     /// If it takes the keys that it inserts for free: since when no one may have written them.
     pub assumes_free_since: Option<Timestamp>,
 }
@@ -203,8 +205,9 @@ impl Transaction {
             state.buffer.skip_to(step);
             let delegate = Delegate {
                 steps: step..step,
+                first_open: PieceId(step),
                 locked: VecDeque::new(),
-                has_met_later_piece: false,
+                has_met_open_piece: false,
                 assumes_free_since: None,
             };
             let spill =
@@ -252,6 +255,7 @@ impl Assignment {
         notes.skip_to(piece.0);
         delegate.assumes_free_since = assumes_free_keys.then_some(self.snapshot);
         delegate.steps = piece.0..piece.0 + STEPS_PER_PIECE;
+        delegate.first_open = first_open;
         delegate.locked.retain(|(earlier, _)| *earlier >= first_open);
         delegate.locked.push_back((piece, Vec::new()));
         Ok(())
@@ -311,17 +315,25 @@ impl Delegate {
     /// Fails if what it has in memory must not become intents.
     pub fn check(&self, now: Step) -> Result<()> {
         match () {
-            () if self.has_met_later_piece => Err(EngineError::ConcurrentUpdate),
+            () if self.has_met_open_piece => Err(EngineError::ConcurrentUpdate),
             () if now > self.steps.end => Err(EngineError::TooLarge),
             () => Ok(()),
         }
     }
 
     /// For an intent of its writer that has come with a lock.
+    ///
+    /// A later piece has come too soon. An earlier one may still have blind writes on their way, which rely on this lock:
+    /// a key's intents count in the order in which they land, and only a delegate's own batches keep to one.
     pub fn meet(&mut self, intent: &Intent<'_>, undone: &Undone) {
-        let is_later = |&(step, _): &(Step, _)| step >= self.steps.end && !undone.contains(step);
-        self.has_met_later_piece |=
-            intent.versions.iter().any(is_later) && !planted!(piece_follows_later_one);
+        let is_open_elsewhere = |&(step, _): &(Step, _)| {
+            let piece = PieceId(step - step % STEPS_PER_PIECE);
+            piece >= self.first_open
+                && !undone.contains(step)
+                && self.locked.iter().all(|(own, _)| *own != piece)
+        };
+        self.has_met_open_piece |=
+            intent.versions.iter().any(is_open_elsewhere) && !planted!(piece_follows_later_one);
     }
 
     pub fn first_step(&self) -> Step {
