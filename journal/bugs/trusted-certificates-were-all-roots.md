@@ -11,6 +11,8 @@ And a client's own certificate in that file could sign one for any user. `--ldap
 A root's dates, basic constraints, path length and usages are checked too, and every signer needs `keyCertSign`. One that is no authority vouches only for itself.
 A server's self-signed certificate is now taken as it is, and a refusal of the directory's certificate is logged in plain words.
 
+That fix shut out sound chains, and [was replaced](revocation-was-inferred-from-an-error.md).
+
 **Cost.** With a root and an issuing authority in the file, `--tls-client-crl` needs the lists of both, as in PostgreSQL.
 
 Tests: `authorities::*` of pgwire, and `directory::a_directory_is_trusted_by_its_own_certificate_and_not_by_an_expired_authority`.

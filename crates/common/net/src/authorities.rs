@@ -1,7 +1,7 @@
 //! Verifies certificates against a file of trusted ones.
 //!
-//! **Invariant: every link of a chain is checked, whether the peer sent it or the file has it.** So only a certificate that nothing
-//! else in the file could have signed is a root. A trust anchor is just a name and a key, so a root's dates and constraints are checked here.
+//! **Invariant: every link of a chain is checked, whether the peer sent it or the file has it.** webpki finds a path from the peer
+//! to any certificate of the file. That is only a name and a key to it, so the chain is followed from there, through the file, to its top.
 
 use std::io;
 use std::sync::Arc;
@@ -13,28 +13,27 @@ use rustls::pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, OtherError, SignatureScheme,
 };
-use webpki::{EndEntityCert, Error, RevocationOptions, VerifiedPath};
-use x509_cert::der::Decode;
+use webpki::{EndEntityCert, Error, VerifiedPath};
 use x509_cert::der::oid::ObjectIdentifier;
 use x509_cert::der::oid::db::rfc5280::{ID_KP_CLIENT_AUTH, ID_KP_SERVER_AUTH};
-use x509_cert::ext::pkix::{
-    AuthorityKeyIdentifier, BasicConstraints, ExtendedKeyUsage, KeyUsage, SubjectKeyIdentifier,
-};
-use x509_cert::{Certificate, TbsCertificate};
+use x509_cert::ext::pkix::{ExtendedKeyUsage, KeyUsage};
+
+use crate::certificate::{Authorship, Certificate, Signature, algorithms};
 
 #[derive(Debug)]
 pub struct Authorities {
-    roots: Vec<Trusted>,
-    /// One for each root.
+    all: Vec<Trusted>,
+    /// One for each.
     anchors: Vec<TrustAnchor<'static>>,
-    issuing: Vec<Trusted>,
+    /// For each, the positions of those that have signed it. A renewed authority has several certificates.
+    signers: Vec<Vec<usize>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 #[derive(Clone, Debug)]
 pub struct Trusted {
     encoded: CertificateDer<'static>,
-    pub fields: TbsCertificate,
+    fields: Certificate,
     anchor: TrustAnchor<'static>,
 }
 
@@ -44,69 +43,70 @@ pub enum Peer {
     Server,
 }
 
+/// One certificate of a chain.
+pub struct Link<'a> {
+    pub certificate: &'a Certificate,
+    /// The file may lack that of the top.
+    pub signer: Option<&'a Certificate>,
+    pub place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Leaf,
+    /// An authority that the peer has sent.
+    Shown,
+    /// An authority in the file, below another there.
+    Issuing,
+    Top,
+}
+
+/// A path that webpki has verified, and what the rest of its chain is held to.
+struct Ascent<'a> {
+    authorities: &'a Authorities,
+    peer: Peer,
+    now: UnixTime,
+    path: &'a VerifiedPath<'a>,
+    /// From the leaf up.
+    shown: &'a [Certificate],
+    check: &'a dyn Fn(Link<'_>) -> Result<(), Error>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("its keyUsage lacks digitalSignature")]
+struct KeyNotForTls;
+
 impl Trusted {
     pub fn new(encoded: CertificateDer<'static>) -> Result<Trusted, Error> {
         let anchor = webpki::anchor_from_trusted_cert(&encoded)?.to_owned();
-        Ok(Trusted { fields: fields_of(&encoded)?, anchor, encoded })
-    }
-
-    /// An authority with a new key keeps its name, and may have its old key sign the new one.
-    fn signs_itself(&self) -> bool {
-        let own = self.fields.get::<SubjectKeyIdentifier>().ok().flatten().map(|it| it.1.0);
-        let signer = self.fields.get::<AuthorityKeyIdentifier>().ok().flatten();
-        let keys = own.zip(signer.and_then(|it| it.1.key_identifier));
-        self.fields.subject == self.fields.issuer && keys.is_none_or(|(own, signer)| own == signer)
-    }
-
-    fn check_dates(&self, time: UnixTime) -> Result<(), Error> {
-        let validity = self.fields.validity;
-        let [not_before, not_after] = [validity.not_before, validity.not_after]
-            .map(|it| UnixTime::since_unix_epoch(it.to_unix_duration()));
-        if time < not_before {
-            Err(Error::CertNotValidYet { time, not_before })
-        } else if time > not_after {
-            Err(Error::CertExpired { time, not_after })
-        } else {
-            Ok(())
-        }
-    }
-
-    fn check_as_root_of(&self, path: &VerifiedPath<'_>, peer: Peer) -> Result<(), Error> {
-        // One that is no authority vouches only for itself.
-        if path.end_entity().der() == self.encoded {
-            return Ok(());
-        }
-        check_may_sign(&self.fields)?;
-        let constraints = self.fields.get::<BasicConstraints>().map_err(|_| Error::BadDer)?;
-        let most_between = constraints.and_then(|it| it.1.path_len_constraint);
-        let between = path.intermediate_certificates().filter(|it| it.subject() != it.issuer());
-        if most_between.is_some_and(|most| between.count() > most.into()) {
-            return Err(Error::PathLenConstraintViolated);
-        }
-        match self.fields.get::<ExtendedKeyUsage>().map_err(|_| Error::BadDer)? {
-            Some((_, purposes)) if !purposes.0.contains(&peer.purpose()) => {
-                Err(Error::EndEntityUsedAsCa)
-            }
-            _ => Ok(()),
-        }
+        Ok(Trusted { fields: Certificate::new(&encoded)?, anchor, encoded })
     }
 }
 
-fn fields_of(encoded: &[u8]) -> Result<TbsCertificate, Error> {
-    Ok(Certificate::from_der(encoded).map_err(|_| Error::BadDer)?.tbs_certificate)
+fn check_dates(certificate: &Certificate, time: UnixTime) -> Result<(), Error> {
+    let [not_before, not_after] =
+        [certificate.not_before, certificate.not_after].map(UnixTime::since_unix_epoch);
+    if time < not_before {
+        Err(Error::CertNotValidYet { time, not_before })
+    } else if time > not_after {
+        Err(Error::CertExpired { time, not_after })
+    } else {
+        Ok(())
+    }
 }
 
-/// As in OpenSSL, a root without basic constraints is an authority if it is of version 1 or its key is for signing certificates.
-fn check_may_sign(fields: &TbsCertificate) -> Result<(), Error> {
-    let constraints = fields.get::<BasicConstraints>().map_err(|_| Error::BadDer)?;
-    let usage = fields.get::<KeyUsage>().map_err(|_| Error::BadDer)?;
-    let is_for_signing = usage.map(|it| it.1.key_cert_sign());
-    let may_sign = match constraints {
-        Some((_, constraints)) => constraints.ca && is_for_signing.unwrap_or(true),
+/// As in OpenSSL, a top without basic constraints is an authority if it is a root of version 1 or its key is for signing certificates.
+fn check_may_sign(signer: &Certificate, place: Place, peer: Peer) -> Result<(), Error> {
+    let is_for_signing = signer.extension::<KeyUsage>()?.map(|it| it.key_cert_sign());
+    let is_authority = match signer.constraints() {
+        Some(constraints) => constraints.is_authority && is_for_signing.unwrap_or(true),
         None => {
-            is_for_signing.unwrap_or(fields.extensions.is_none() && fields.subject == fields.issuer)
+            let is_old_root = !signer.has_extensions() && signer.names_itself_as_issuer();
+            place == Place::Top && is_for_signing.unwrap_or(is_old_root)
         }
     };
+    let purposes = signer.extension::<ExtendedKeyUsage>()?;
+    let may_sign = is_authority && purposes.is_none_or(|it| it.0.contains(&peer.purpose()));
     may_sign.then_some(()).ok_or(Error::EndEntityUsedAsCa)
 }
 
@@ -124,70 +124,140 @@ impl Peer {
             Peer::Server => webpki::KeyUsage::server_auth(),
         }
     }
+
+    /// As in OpenSSL.
+    fn may_have(self, usage: KeyUsage) -> bool {
+        usage.digital_signature()
+            || usage.key_agreement()
+            || matches!(self, Peer::Server) && usage.key_encipherment()
+    }
+}
+
+impl Ascent<'_> {
+    fn check_from(&self, anchor: usize) -> Result<(), Error> {
+        let signers = self.shown[1..].iter().chain([&self.authorities.all[anchor].fields]);
+        for (height, (certificate, signer)) in self.shown.iter().zip(signers).enumerate() {
+            let place = if height == 0 { Place::Leaf } else { Place::Shown };
+            if place == Place::Shown {
+                check_may_sign(certificate, place, self.peer)?;
+            }
+            (self.check)(Link { certificate, signer: Some(signer), place })?;
+        }
+        self.climb(anchor, &[])
+    }
+
+    /// Checks a certificate of the file and all above it. `below` are those of the file that led to it.
+    fn climb(&self, position: usize, below: &[usize]) -> Result<(), Error> {
+        let Authorities { all, signers, .. } = self.authorities;
+        let (certificate, signers) = (&all[position].fields, &signers[position]);
+        let signs_itself = signers.contains(&position);
+        let place = if signs_itself || signers.is_empty() { Place::Top } else { Place::Issuing };
+        check_dates(certificate, self.now)?;
+        // One that is no authority vouches only for itself.
+        if self.path.end_entity().der() != all[position].encoded {
+            check_may_sign(certificate, place, self.peer)?;
+            self.check_constraints(&all[position], below)?;
+        }
+        if place == Place::Top {
+            let signer = signs_itself.then_some(certificate);
+            return (self.check)(Link { certificate, signer, place });
+        }
+        let below = [below, &[position]].concat();
+        let mut verdict = Err(Error::UnknownIssuer);
+        for &signer in signers.iter().filter(|it| !below.contains(it)) {
+            match (self.check)(Link { certificate, signer: Some(&all[signer].fields), place }) {
+                // Where its signature can't be checked, any of them may be its real signer.
+                Err(Error::CertRevoked) => return Err(Error::CertRevoked),
+                link => {
+                    verdict = verdict.or_else(|_| link.and_then(|()| self.climb(signer, &below)))
+                }
+            }
+        }
+        verdict
+    }
+
+    fn check_constraints(&self, authority: &Trusted, below: &[usize]) -> Result<(), Error> {
+        let of_file = below.iter().map(|&it| &self.authorities.all[it].fields);
+        let between =
+            self.shown[1..].iter().chain(of_file).filter(|it| !it.names_itself_as_issuer());
+        let most = authority.fields.constraints().and_then(|it| it.most_below);
+        if most.is_some_and(|most| between.count() > most) {
+            return Err(Error::PathLenConstraintViolated);
+        }
+        // webpki has held the path only to the name constraints of its own anchor.
+        let name_constraints = authority.anchor.name_constraints.clone();
+        if below.is_empty() || name_constraints.is_none() {
+            return Ok(());
+        }
+        let anchors = [TrustAnchor { name_constraints, ..self.path.anchor().clone() }];
+        let between = Vec::from_iter(self.path.intermediate_certificates().map(|it| it.der()));
+        let (algorithms, usage) = (self.authorities.algorithms.all, self.peer.usage());
+        let leaf = self.path.end_entity();
+        leaf.verify_for_usage(algorithms, &anchors, &between, self.now, usage, None, None).map(drop)
+    }
 }
 
 impl Authorities {
-    pub fn new(all: &[Trusted]) -> Authorities {
-        let has_signer = |it: &Trusted| {
-            let mut others = all.iter().filter(|other| other.encoded != it.encoded);
-            !it.signs_itself() && others.any(|other| other.fields.subject == it.fields.issuer)
+    pub fn new(all: Vec<Trusted>) -> Authorities {
+        let signers_of = |signed: &Trusted| {
+            let has_signed = |&position: &usize| {
+                all[position].fields.authorship_of(&signed.fields.signature)
+                    != Authorship::Disproven
+            };
+            (0..all.len()).filter(has_signed).collect()
         };
-        let (issuing, roots): (Vec<_>, Vec<_>) = all.iter().cloned().partition(has_signer);
-        #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
-        let algorithms = crypto::ring::default_provider().signature_verification_algorithms;
-        let anchors = roots.iter().map(|it| it.anchor.clone()).collect();
-        Authorities { roots, anchors, issuing, algorithms }
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Trusted> {
-        self.roots.iter().chain(&self.issuing)
+        let signers = all.iter().map(signers_of).collect();
+        let anchors = all.iter().map(|it| it.anchor.clone()).collect();
+        Authorities { all, anchors, signers, algorithms: algorithms() }
     }
 
     pub fn subjects(&self) -> Vec<DistinguishedName> {
-        self.all().map(|it| DistinguishedName::in_sequence(&it.anchor.subject)).collect()
+        self.anchors.iter().map(|it| DistinguishedName::in_sequence(&it.subject)).collect()
     }
 
     /// Since 1970.
     pub fn first_expiry(&self) -> Option<Duration> {
-        self.all().map(|it| it.fields.validity.not_after.to_unix_duration()).min()
+        self.all.iter().map(|it| it.fields.not_after).min()
     }
 
-    /// Those that may stand between a peer's certificate and a root.
-    pub fn intermediates<'a>(&'a self, shown: &[CertificateDer<'a>]) -> Vec<CertificateDer<'a>> {
-        let own = self.issuing.iter().map(|it| CertificateDer::from(&*it.encoded));
-        own.chain(shown.iter().cloned()).collect()
+    pub fn has_author_of(&self, signature: &Signature) -> bool {
+        self.all.iter().any(|it| it.fields.authorship_of(signature) == Authorship::Proven)
     }
 
-    /// Returns the root that the chain ends in.
+    /// Succeeds if there is one chain of which every link is sound, and passes `check`.
     pub fn verify(
         &self,
         peer: Peer,
         leaf: &CertificateDer<'_>,
         shown: &[CertificateDer<'_>],
         now: UnixTime,
-        revocations: Option<RevocationOptions<'_>>,
-    ) -> Result<&Trusted, Error> {
-        let root_of = |path: &VerifiedPath<'_>| {
-            let position = self.anchors.iter().position(|it| std::ptr::eq(it, path.anchor()));
-            &self.roots[position.expect("a path ends in one of the anchors")]
+        check: &dyn Fn(Link<'_>) -> Result<(), Error>,
+    ) -> Result<(), rustls::Error> {
+        let check_path = |path: &VerifiedPath<'_>| {
+            let between = path.intermediate_certificates().map(|it| it.der());
+            let shown = [leaf.clone()].into_iter().chain(between).map(|it| Certificate::new(&it));
+            let shown = &shown.collect::<Result<Vec<_>, _>>()?;
+            let anchor = self.anchors.iter().position(|it| std::ptr::eq(it, path.anchor()));
+            Ascent { authorities: self, peer, now, path, shown, check }
+                .check_from(anchor.expect("a path ends in one of the anchors"))
         };
-        let check = |path: &VerifiedPath<'_>| {
-            root_of(path).check_dates(now)?;
-            root_of(path).check_as_root_of(path, peer)?;
-            path.intermediate_certificates()
-                .try_for_each(|it| check_may_sign(&fields_of(&it.der())?))
-        };
-        let (leaf, intermediates) = (EndEntityCert::try_from(leaf)?, self.intermediates(shown));
-        let path = leaf.verify_for_usage(
-            self.algorithms.all,
-            &self.anchors,
-            &intermediates,
-            now,
-            peer.usage(),
-            revocations,
-            Some(&check),
-        )?;
-        Ok(root_of(&path))
+        let usage_of_key = EndEntityCert::try_from(leaf).and_then(|it| {
+            let (algorithms, usage) = (self.algorithms.all, peer.usage());
+            it.verify_for_usage(
+                algorithms,
+                &self.anchors,
+                shown,
+                now,
+                usage,
+                None,
+                Some(&check_path),
+            )?;
+            Certificate::new(leaf)?.extension::<KeyUsage>()
+        });
+        if usage_of_key.map_err(certificate_error)?.is_some_and(|it| !peer.may_have(it)) {
+            return Err(CertificateError::Other(OtherError(Arc::new(KeyNotForTls))).into());
+        }
+        Ok(())
     }
 }
 
@@ -201,12 +271,14 @@ impl ServerCertVerifier for Authorities {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         // OpenSSL marks a certificate that signs itself as an authority's, and webpki takes none of those from a peer.
-        let chain = match self.roots.iter().find(|it| it.encoded == *leaf && it.signs_itself()) {
-            Some(root) => root.check_dates(now),
-            None => self.verify(Peer::Server, leaf, shown, now, None).map(drop),
-        };
-        chain
-            .and_then(|()| EndEntityCert::try_from(leaf)?.verify_is_valid_for_subject_name(name))
+        match self.all.iter().position(|it| it.encoded == *leaf) {
+            Some(own) if self.signers[own].contains(&own) => {
+                check_dates(&self.all[own].fields, now).map_err(certificate_error)?;
+            }
+            _ => self.verify(Peer::Server, leaf, shown, now, &|_| Ok(()))?,
+        }
+        EndEntityCert::try_from(leaf)
+            .and_then(|it| it.verify_is_valid_for_subject_name(name))
             .map(|()| ServerCertVerified::assertion())
             .map_err(certificate_error)
     }
@@ -235,7 +307,7 @@ impl ServerCertVerifier for Authorities {
 }
 
 /// The variant chooses the alert that the peer gets.
-pub fn certificate_error(error: Error) -> rustls::Error {
+fn certificate_error(error: Error) -> rustls::Error {
     rustls::Error::InvalidCertificate(match error {
         Error::CertExpired { time, not_after } => {
             CertificateError::ExpiredContext { time, not_after }
@@ -273,7 +345,10 @@ fn in_plain_words(error: &Error) -> Option<&'static str> {
     Some(match error {
         Error::CertNotValidYet { .. } => "it is not valid yet, or one of its authorities is not",
         Error::CrlExpired { .. } => "the revocation lists of one of its authorities have expired",
-        Error::UnknownRevocationStatus => "there is no revocation list of one of its authorities",
+        Error::UnknownRevocationStatus => {
+            "one of its authorities has no revocation list that covers it and whose signature can be verified"
+        }
+        Error::IssuerNotCrlSigner => "the keyUsage of one of its authorities lacks cRLSign",
         Error::UnsupportedCertVersion => {
             "it is not of X.509 version 3; sign it again with an extension, such as basicConstraints or subjectAltName"
         }

@@ -11,6 +11,7 @@
 
 mod addresses;
 pub mod authorities;
+pub mod certificate;
 mod clock;
 pub mod congestion;
 mod connect;

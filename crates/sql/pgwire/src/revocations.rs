@@ -4,6 +4,7 @@
 //! the file. Any other needs a list of its authority that has not expired. Lists expire within days, so their file is read
 //! again whenever it has changed.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,15 +16,13 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
-use tidepool_net::authorities::{Authorities, Peer, certificate_error};
-use webpki::{
-    CertRevocationList, ExpirationPolicy, OwnedCertRevocationList, RevocationOptionsBuilder,
-    UnknownStatusPolicy,
-};
-use x509_cert::der::asn1::GeneralizedTime;
-use x509_cert::der::{AnyRef, Encode, Tag};
+use tidepool_net::authorities::{Authorities, Link, Peer, Place};
+use tidepool_net::certificate::{Authorship, Signature};
+use webpki::{CertRevocationList, OwnedCertRevocationList};
+use x509_cert::der::Decode;
+use x509_cert::ext::pkix::name::DistributionPointName::FullName;
+use x509_cert::ext::pkix::{CrlDistributionPoints, IssuingDistributionPoint, KeyUsage};
 
-use crate::tls::{der_element, der_elements};
 use crate::{SetupError, pem};
 
 #[derive(Debug)]
@@ -54,33 +53,48 @@ impl Edition {
 #[derive(Debug)]
 struct List {
     entries: CertRevocationList<'static>,
-    /// As digits, from the century on.
-    end: Vec<u8>,
+    signature: Signature,
+    /// Since 1970.
+    end: Duration,
+    /// Set if it speaks only of some of its authority's certificates.
+    scope: Option<IssuingDistributionPoint>,
 }
 
 impl List {
     fn new(encoded: &CertificateRevocationListDer<'_>) -> Result<List, webpki::Error> {
-        // A version, an algorithm, the issuer, and two times.
-        let end = match signed_fields(encoded).nth(4).unwrap_or_default() {
-            short if short.len() == "YYMMDDhhmmssZ".len() => [b"20", short].concat(),
-            long => long.to_vec(),
-        };
-        Ok(List { entries: OwnedCertRevocationList::from_der(encoded)?.into(), end })
+        let entries = CertRevocationList::from(OwnedCertRevocationList::from_der(encoded)?);
+        let (signature, end) = Signature::of_list(encoded).ok_or(webpki::Error::BadDer)?;
+        let scope = entries.issuing_distribution_point().map(IssuingDistributionPoint::from_der);
+        let scope = scope.transpose().map_err(|_| webpki::Error::MalformedExtensions)?;
+        Ok(List { entries, signature, end, scope })
     }
 
     fn has(&self, serial_number: &[u8]) -> bool {
         !matches!(self.entries.find_serial(serial_number), Ok(None))
     }
 
-    fn may_name(&self, certificate: &[u8]) -> bool {
-        signed_fields(certificate).nth(1).is_some_and(|it| self.has(it))
+    /// Whether it would name the certificate, had its authority revoked that.
+    fn covers(&self, link: &Link<'_>) -> bool {
+        let Some(scope) = &self.scope else { return true };
+        let is_for_others = match link.place {
+            Place::Leaf => scope.only_contains_ca_certs,
+            _ => scope.only_contains_user_certs,
+        };
+        let is_named = match link.certificate.extension::<CrlDistributionPoints>() {
+            Ok(None) => true,
+            Ok(Some(points)) => points.0.iter().any(|point| {
+                let is_whole = point.crl_issuer.is_none() && point.reasons.is_none();
+                match (&point.distribution_point, &scope.distribution_point) {
+                    (Some(FullName(wanted)), Some(FullName(own))) => {
+                        is_whole && wanted.iter().any(|it| own.contains(it))
+                    }
+                    _ => false,
+                }
+            }),
+            Err(_) => false,
+        };
+        is_named && !is_for_others
     }
-}
-
-/// Of a certificate or a list.
-fn signed_fields(encoded: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let signed = der_element(encoded).and_then(|whole| der_element(whole.0));
-    der_elements(signed.unwrap_or_default().0)
 }
 
 fn read_lists(path: &Path) -> Result<Arc<[List]>, SetupError> {
@@ -99,7 +113,7 @@ fn read_lists(path: &Path) -> Result<Arc<[List]>, SetupError> {
     let lists: Result<Vec<_>, _> = lists.iter().map(List::new).collect();
     let mut lists = lists
         .map_err(|cause| SetupError::Revocations { path: path.into(), cause: cause.to_string() })?;
-    lists.sort_by(|left, right| right.end.cmp(&left.end));
+    lists.sort_by_key(|it| Reverse(it.end));
     Ok(lists.into())
 }
 
@@ -120,9 +134,8 @@ impl ClientVerifier {
     pub fn first_expiry_of_lists(&self) -> Option<Duration> {
         let lists = self.lists();
         let by_issuer: HashMap<_, _> =
-            lists.iter().rev().map(|it| (it.entries.issuer(), &it.end)).collect();
-        let end = AnyRef::new(Tag::GeneralizedTime, by_issuer.values().min()?).ok()?;
-        Some(end.decode_as::<GeneralizedTime>().ok()?.to_unix_duration())
+            lists.iter().rev().map(|it| (&it.signature.issuer, it.end)).collect();
+        by_issuer.into_values().min()
     }
 
     /// A file that can't be used, as when it is half written, leaves the earlier lists in force until they expire.
@@ -142,57 +155,45 @@ impl ClientVerifier {
         current.1.clone()
     }
 
-    fn verify(
-        &self,
-        leaf: &CertificateDer<'_>,
-        shown: &[CertificateDer<'_>],
-        now: UnixTime,
-    ) -> Result<(), webpki::Error> {
-        use webpki::Error::{CertRevoked, InvalidCrlSignatureForPublicKey};
-        let lists = self.lists();
-        // webpki consults only the first list that has the name of a certificate's authority.
-        let ask = |order: &[&CertRevocationList<'_>], unknown, expiration| {
-            let options = RevocationOptionsBuilder::new(order).ok();
-            let options =
-                options.map(|it| it.with_status_policy(unknown).with_expiration_policy(expiration));
-            self.authorities.verify(Peer::Client, leaf, shown, now, options.map(|it| it.build()))
-        };
-        let led_by = |first: Option<&List>| {
-            let order = Vec::from_iter(first.into_iter().chain(&*lists).map(|it| &it.entries));
-            ask(&order, UnknownStatusPolicy::Deny, ExpirationPolicy::Enforce)
-        };
-        let only = |lists: &[&CertRevocationList<'_>]| {
-            ask(lists, UnknownStatusPolicy::Allow, ExpirationPolicy::Ignore)
-        };
-        let root = match led_by(None) {
-            // An authority with a new key keeps its name, so the first list may be the other key's.
-            Err(
-                error @ (InvalidCrlSignatureForPublicKey
-                | webpki::Error::InvalidSignatureForPublicKey),
-            ) => {
-                // A stranger must not cost that much.
-                only(&[])?;
-                let mut verdicts = lists.iter().map(|it| led_by(Some(it)));
-                verdicts.find(|it| matches!(it, Ok(_) | Err(CertRevoked))).unwrap_or(Err(error))?
+    /// An authority with a new key keeps its name, so only its signature tells whose a list is.
+    fn authorship(&self, list: &List, link: &Link<'_>) -> Authorship {
+        let authorship = match link.signer {
+            Some(signer) => signer.authorship_of(&list.signature),
+            None if list.signature.may_share_signer(&link.certificate.signature) => {
+                Authorship::Claimed
             }
-            verdict => verdict?,
+            None => Authorship::Disproven,
         };
-        // The key that signed a root may be missing from the file, so that list is taken at its word.
-        let signer = root.fields.issuer.to_der().map_err(|_| webpki::Error::BadDer)?;
-        let revokes_root = |list: &List| {
-            der_element(&signer).is_some_and(|it| it.0 == list.entries.issuer())
-                && list.has(root.fields.serial_number.as_bytes())
-        };
-        let intermediates = self.authorities.intermediates(shown);
-        let revokes = |list: &List| {
-            intermediates.iter().chain([leaf]).any(|it| list.may_name(it))
-                && matches!(only(&[&list.entries]), Err(CertRevoked))
-        };
-        if lists.iter().any(|it| revokes_root(it) || revokes(it)) {
-            Err(CertRevoked)
-        } else {
-            Ok(())
+        match authorship {
+            Authorship::Claimed if self.authorities.has_author_of(&list.signature) => {
+                Authorship::Disproven
+            }
+            other => other,
         }
+    }
+
+    fn check(&self, link: &Link<'_>, lists: &[List], time: UnixTime) -> Result<(), webpki::Error> {
+        let mut naming = lists.iter().filter(|it| it.has(&link.certificate.serial_number));
+        if naming.any(|it| self.authorship(it, link) != Authorship::Disproven) {
+            return Err(webpki::Error::CertRevoked);
+        }
+        let needs_list = !lists.is_empty() && link.place != Place::Top;
+        let Some(signer) = link.signer.filter(|_| needs_list) else { return Ok(()) };
+        // The operator has put an issuing authority in the file, so it is not shut out for its root's choice of algorithm.
+        let vouches = |list: &&List| match self.authorship(list, link) {
+            Authorship::Proven => true,
+            Authorship::Claimed => link.place == Place::Issuing,
+            Authorship::Disproven => false,
+        };
+        let latest = lists.iter().filter(|it| it.covers(link)).find(vouches);
+        let end = latest.ok_or(webpki::Error::UnknownRevocationStatus)?.end;
+        let next_update = UnixTime::since_unix_epoch(end);
+        if time >= next_update {
+            return Err(webpki::Error::CrlExpired { time, next_update });
+        }
+        let may_sign_lists = signer.names_itself_as_issuer()
+            || signer.extension::<KeyUsage>()?.is_none_or(|it| it.crl_sign());
+        may_sign_lists.then_some(()).ok_or(webpki::Error::IssuerNotCrlSigner)
     }
 }
 
@@ -212,7 +213,9 @@ impl ClientCertVerifier for ClientVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify(leaf, intermediates, now).map_err(certificate_error)?;
+        let lists = self.lists();
+        let check = |link: Link<'_>| self.check(&link, &lists, now);
+        self.authorities.verify(Peer::Client, leaf, intermediates, now, &check)?;
         Ok(ClientCertVerified::assertion())
     }
 

@@ -15,6 +15,7 @@ use rustls::server::{
 };
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tidepool_net::authorities::{Authorities, Trusted};
+use tidepool_net::certificate::{der_element, der_elements};
 use x509_cert::Certificate;
 use x509_cert::der::{Decode, Encode};
 use x509_cert::time::Validity;
@@ -175,7 +176,7 @@ pub fn read_authorities(path: &Path) -> Result<Authorities, SetupError> {
     let all: Result<Vec<_>, _> = pem::certificates(path)?.into_iter().map(Trusted::new).collect();
     let damaged =
         |error| pem::unreadable(path, format!("a certificate in it is malformed: {error}"));
-    Ok(Authorities::new(&all.map_err(damaged)?))
+    Ok(Authorities::new(all.map_err(damaged)?))
 }
 
 fn validity(certificate: &CertificateDer<'_>) -> Option<Validity> {
@@ -211,14 +212,6 @@ pub fn common_name(certificate: &[u8]) -> Option<String> {
     String::from_utf8(name.to_vec()).ok()
 }
 
-pub fn der_elements(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let contents;
-        (contents, input) = der_element(input)?;
-        Some(contents)
-    })
-}
-
 /// RFC 5929's `tls-server-end-point`: the certificate under the hash that signed it.
 fn end_point_hash(certificate: &[u8]) -> Option<Vec<u8>> {
     const RSA: &[u8] = &[0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];
@@ -239,14 +232,4 @@ fn end_point_hash(certificate: &[u8]) -> Option<Vec<u8>> {
         _ => return None,
     };
     Some(digest::digest(hash, certificate).as_ref().to_vec())
-}
-
-/// The contents of the first element, and what follows it.
-pub fn der_element(input: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (&[_tag, first], rest) = input.split_first_chunk()?;
-    if first < 0x80 {
-        return rest.split_at_checked(first.into());
-    }
-    let (digits, rest) = rest.split_at_checked(usize::from(first & 0x7f))?;
-    rest.split_at_checked(digits.iter().fold(0, |length, &digit| length << 8 | usize::from(digit)))
 }

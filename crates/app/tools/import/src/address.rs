@@ -189,7 +189,7 @@ fn trusted_roots(file: Option<&str>) -> Result<Arc<dyn ServerCertVerifier>, Stri
             .map_err(|error| format!("cannot read {path}: {error}"))?,
     };
     let readable = Vec::from_iter(certificates.into_iter().flat_map(Trusted::new));
-    Ok(Arc::new(Authorities::new(&readable)))
+    Ok(Arc::new(Authorities::new(readable)))
 }
 
 /// The driver can add a host, but not take one away.

@@ -72,6 +72,24 @@ fn an_authority_with_a_new_key_has_lists_for_both() {
 }
 
 #[test]
+fn an_issuing_authority_in_the_file_is_admitted_and_revoked_whatever_its_roots_algorithm() {
+    let [root, issuing] = [(); 2].map(|()| Authority::default());
+    root.openssl("req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-521 -keyout ca.key -out ca.crt -subj /CN=root");
+    root.write("extensions", "basicConstraints=CA:true\nsubjectKeyIdentifier=hash\n");
+    root.issue("issuing", EXTENSIONS);
+    issuing.write("ca.crt", &root.read("issuing.crt"));
+    issuing.write("ca.key", &root.read("issuing.key"));
+    issuing.issue("tidepool", EXTENSIONS);
+    let own = issuing.ca("-gencrl");
+    issuing.write("ca.crt", &(root.read("ca.crt") + &root.read("issuing.crt")));
+    let server = TestServer::with(issuing.options(&(root.ca("-gencrl") + &own)));
+    assert!(issuing.logs_in(&server, CERTIFIED));
+    root.ca("-revoke issuing.crt");
+    issuing.write("lists", &(root.ca("-gencrl") + &own));
+    assert!(!issuing.logs_in(&server, CERTIFIED));
+}
+
+#[test]
 fn no_part_of_the_file_is_passed_over() {
     let bank = Authority::default();
     let list = bank.ca("-gencrl");
