@@ -70,6 +70,9 @@ impl Director {
 
         // Half of the time the power goes while pages are dirty, so that the logs are needed.
         if self.random.percent(50) {
+            // The request of a client that has hung up at once may still wait for admission, and then commit.
+            let obstacle = |world: &mut World| world.sql.why_sessions_remain();
+            self.demand("sessions end with their clients", obstacle).await?;
             self.audit().await?;
             self.demand("nothing is left behind", World::why_not_at_rest).await?;
         }

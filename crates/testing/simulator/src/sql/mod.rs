@@ -22,6 +22,7 @@ mod steady;
 mod turnstile;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::task::Waker;
 
 pub use ambush::{outstay, strand_a_chain, wake_frozen};
@@ -50,10 +51,17 @@ pub struct Sql {
     pub post_wakers: std::collections::BTreeMap<(usize, usize), Waker>,
     /// What each client is waiting for, by its number.
     pub clients: BTreeMap<u64, String>,
+    /// Each session holds a clone, which goes with it however it ends.
+    sessions: Rc<()>,
     last_number: u64,
 }
 
 impl Sql {
+    pub fn why_sessions_remain(&self) -> Option<String> {
+        let count = Rc::strong_count(&self.sessions) - 1;
+        (count > 0).then(|| format!("{count} remain"))
+    }
+
     /// A number that nothing else in the run has.
     fn next_number(&mut self) -> u64 {
         self.last_number += 1;

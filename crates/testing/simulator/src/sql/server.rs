@@ -52,7 +52,8 @@ pub fn serve(world: &Handle, process: usize) {
         Rc::new(SimulatedEngine { world: world.clone(), process, boot, thread })
     };
     let engines = Vec::from_iter((0..threads).map(engine));
-    let sessions = LocalSet::new();
+    let (sessions, all_sessions) =
+        (LocalSet::new(), world.with(|world| Rc::downgrade(&world.sql.sessions)));
     sessions.spawn_local(async move {
         let server = Server::new(&ClientOptions::default()).expect("it reads no file");
         let worker = |engine: &Rc<dyn Engine>| {
@@ -63,9 +64,11 @@ pub fn serve(world: &Handle, process: usize) {
         while let Some(stream) = connections.recv().await {
             let seed = std::array::from_fn(|_| random.bits() as u8);
             let (worker, turnstile) = (random.pick(&workers), Fickle::new(seed));
-            spawn_local(
-                async move { worker.serve_in_memory(stream, seed, Some(&turnstile)).await },
-            );
+            let counted = all_sessions.upgrade();
+            spawn_local(async move {
+                let _counted = counted;
+                worker.serve_in_memory(stream, seed, Some(&turnstile)).await
+            });
         }
     });
     world.spawn_server(process, sessions);
