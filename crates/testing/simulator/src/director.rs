@@ -13,8 +13,6 @@ use crate::tasks::Handle;
 use crate::time::{NEVER, millis, seconds};
 use crate::world::{World, note};
 
-/// How long a healed cluster may take over each demand. This catches hangs, not slowness.
-const PATIENCE: Duration = seconds(40);
 /// So long after the last fault, a steady load must be back at so much of its rate, and no payment may wait so long.
 const RECOVERY: Duration = seconds(3);
 const RECOVERED_PERCENT: u64 = 80;
@@ -214,7 +212,7 @@ impl Director {
         what: &str,
         obstacle: impl Fn(&mut World) -> Option<String>,
     ) -> Verdict {
-        let deadline = self.world.now() + PATIENCE;
+        let deadline = self.world.now() + self.shape.patience;
         while let Some(obstacle) = self.world.with(&obstacle) {
             require!(
                 self.world.now() < deadline,

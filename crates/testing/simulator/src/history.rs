@@ -16,8 +16,8 @@ pub struct History {
     pub transactions: Vec<Attempt>,
     pub logs: BTreeMap<Incarnation, Log>,
     pub dropped_trees: BTreeMap<TreeId, Time>,
-    /// When the stores began to say that they had lost one.
-    pub page_lost_at: Option<Time>,
+    /// The tree of which the stores said that they had lost a page, from then until it must serve again.
+    pub lost_page: Option<(TreeId, Range<Time>)>,
     /// Until then no fault was harsh enough to excuse an eviction or an error.
     pub fair_until: Time,
     /// The stores whose disks have been full, and when that began and ended.
@@ -147,6 +147,11 @@ impl Call {
 }
 
 impl History {
+    /// The only tree that may be refused for a lost page at that time.
+    pub fn excused_tree(&self, time: Time) -> Option<TreeId> {
+        self.lost_page.as_ref().filter(|it| it.1.contains(&time)).map(|it| it.0)
+    }
+
     pub fn calls(&self) -> impl Iterator<Item = (&Attempt, &Call)> {
         self.transactions
             .iter()

@@ -82,6 +82,8 @@ pub struct Shape {
     /// If there is one, the clients do this, and `workload` only sets their pace.
     pub(crate) sql: Option<sql::Workload>,
     pub(crate) load: Load,
+    /// How long a healed cluster may take over each demand. This catches hangs, not slowness.
+    pub patience: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,6 +205,7 @@ impl Shape {
             workload: Workload::draw(random, seed, nodes),
             sql: None,
             load: Load::Rushes,
+            patience: seconds(40),
         }
     }
 

@@ -119,15 +119,22 @@ fn a_queue_of_spilling_transactions_drains_in_time() {
 /// A known issue. The shape itself shows it too seldom for a test that takes no particular course.
 /// A node whose clients are all in the queue counts as stuck, so either rule of liveness may be the first to fail.
 #[test]
-#[should_panic(expected = "liveness")]
+#[should_panic(expected = "the queue is slow, and drains in the end")]
 fn a_longer_queue_of_spilling_transactions_drains_in_time() {
     let shape_of = |seed| queue_of_spills(seed).with_times_the_clients(2);
     let mut failure = None;
-    sweep(1..25, 2, shape_of, |_, violation| {
-        failure = Some(violation);
+    sweep(1..25, 2, shape_of, |shape, violation| {
+        failure = Some((shape.clone(), violation));
         false
     });
-    assert_eq!(failure, None);
+    let Some((mut shape, violation)) = failure else { return };
+    let demands = ["no request hangs: ", "progress: "];
+    let is_of_the_queue = demands.iter().any(|it| violation.detail.starts_with(it));
+    assert!(violation.rule == "liveness" && is_of_the_queue, "{violation}");
+    // A hang fails in the same words, but no patience cures it.
+    shape.patience *= 10;
+    assert_eq!(run(&shape, false).err(), None);
+    panic!("the queue is slow, and drains in the end: {violation}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn what_once_found_a_bug_no_longer_does() {
 }
 
 #[test]
-#[should_panic]
+#[should_panic(expected = "index out of bounds: the len is 0 but the index is 0")]
 fn but_it_does_with_the_bug_planted_again() {
     let _bug = Planted::new("execute_takes_parameters");
     play(include_str!("../findings/parameter-of-execute.sql"));

@@ -158,6 +158,26 @@ fn no_handler_catches_a_doubt_about_which_row_has_a_key() {
 }
 
 #[test]
+fn a_request_does_not_run_again_if_an_earlier_statement_would_read_anew() {
+    let cluster = start("--nodes 3");
+    let [mut teller, mut other, _] = clients(&cluster);
+    run(
+        &mut teller,
+        "CREATE TABLE accounts AS SELECT 100 balance; CREATE TABLE rates AS SELECT 5 percent;
+         CREATE FUNCTION rate() RETURNS int STABLE LANGUAGE plpgsql AS
+           'BEGIN RETURN (SELECT percent FROM rates); END'",
+    );
+    run(&mut other, &format!("BEGIN; UPDATE accounts SET balance = 200; {}", REBUILDS[0].1));
+    let is_blocked = format!("SELECT pg_blocking_pids({}) <> '{{}}'", teller.process_id());
+    teller.query("SELECT balance FROM accounts; UPDATE accounts SET balance = rate()").send();
+    eventually("it waits", || value(&mut other, &is_blocked) == "t");
+    // A shorter wait counts as none.
+    run(&mut other, "SELECT pg_sleep(0.1); COMMIT");
+    assert_eq!(teller.lines(), ["(100)", "SELECT 1", "ERROR 40001"]);
+    assert_eq!(value(&mut teller, "SELECT balance FROM accounts"), "200");
+}
+
+#[test]
 fn a_second_run_does_not_show_the_advisory_lock_of_the_first() {
     let cluster = start("--nodes 3");
     let [mut teller, mut other, _] = clients(&cluster);

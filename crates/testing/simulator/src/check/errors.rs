@@ -33,6 +33,7 @@ fn is_justified(
     let may_follow = attempt.calls.iter().any(|call| {
         matches!(&call.request, Request::Acquire(needs) if needs.iter().any(|it| matches!(it.2, Premise::Successor { .. })))
     });
+    let is_excused = |tree| history.excused_tree(call.answered) == Some(tree);
     match (error, &call.request) {
         (EngineError::Cancelled, _) => call.cancelled.is_some(),
         (EngineError::WouldWait, Request::Lock { wait, .. }) => *wait == WaitPolicy::Fail,
@@ -57,7 +58,10 @@ fn is_justified(
         (EngineError::DiskFull, Request::Commit(_)) => {
             is_stormy && history.lacks_space(call.answered)
         }
-        (EngineError::PageLost, _) => history.page_lost_at.is_some_and(|time| time < call.answered),
+        (EngineError::PageLost, Request::ReadLatest(row)) => is_excused(row.tree),
+        (EngineError::PageLost, Request::Commit(commit)) => {
+            commit.writes.iter().any(|write| is_excused(write.row.tree))
+        }
         _ => false,
     }
 }

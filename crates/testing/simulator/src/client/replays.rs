@@ -17,6 +17,8 @@ use crate::world::{Input, World};
 
 /// About three fit on a leaf.
 const ROWS: usize = 30;
+/// For the recovery that follows a lost page's return, and for a client that pauses before it hears of the loss.
+const RETURN: Duration = Duration::from_secs(5);
 
 impl Client {
     /// A row goes into the range of retired leaves, and later their heir deletes one of its own. The heir is stored with
@@ -89,8 +91,8 @@ impl Client {
         self.world.spawn(None, async move {
             let end = world.now() + time;
             world.with(|world| {
-                (world.history.page_lost_at, world.ideal_storage.lost) =
-                    (Some(world.now()), Some(page))
+                world.history.lost_page = Some((page.tree, world.now()..end + RETURN));
+                world.ideal_storage.lost = Some(page);
             });
             while world.now() < end {
                 world.with(|world| world.tell_of_lost_page(page));

@@ -248,7 +248,7 @@ impl Client {
             "40001" => is_upset || self.workload.has_migrations || is_too_old && is_forgetful,
             "40P01" => self.workload.has_migrations,
             "53100" => is_upset && self.world.with(|world| world.history.lacks_space(now)),
-            "XX001" => self.world.with(|world| world.history.page_lost_at.is_some()),
+            "XX001" => self.world.with(|world| world.history.excused_tree(now).is_some()),
             "57014" | "55P03" => self.has_timeouts,
             _ => false,
         };
