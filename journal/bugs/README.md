@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1037: 1008 fixed, 9 refused, 7 left, 13 no bug.
+Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -315,6 +315,7 @@ Of 1037: 1008 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [A transaction waited for an id that it had discarded](transaction-waits-for-its-discarded-id.md) | fixed |
 | stop | [A wrong guess led a routine into a loop that never ended](wrong-guess-never-ends.md) | fixed |
 | promise | [An advisory lock had a new holder while the old one was still connected](advisory-lock-moves-before-its-holder-hears.md) | fixed |
+| promise | [ANALYZE failed every lazy transaction that awaited its turn](analyze-failed-lazy-payments.md) | fixed |
 | promise | [Nothing asserted that a follower which the replay found had had a true row](assertion-of-a-replayed-follower.md) | no bug |
 | promise | [The clock was read ahead of an earlier insert's locks](clock-is-read-ahead-of-an-insert.md) | fixed |
 | promise | [`clock_timestamp()` under a row's lock ran backward](clock-runs-backward-on-a-hot-row.md) | fixed |

@@ -163,11 +163,20 @@ impl Catalog {
         let is_used = |table: &Table| {
             uses(table.id) || table.partition.as_ref().is_some_and(|it| uses(it.parent))
         };
+        let is_only_analyzed = |old: &Table, new: &Table| {
+            let mut analyzed = old.clone();
+            analyzed.annotations.analyses = new.annotations.analyses;
+            analyzed.annotations.rows = new.annotations.rows;
+            analyzed == *new
+        };
         let mut schemas = self.schemas_to_search(path, None);
         let tables = entered.iter().filter_map(|it| old.get(ObjectId(it.id as u32)));
         schemas.extend(tables.filter(|it| uses(it.id())).filter_map(Object::schema));
         let is_in_sight = |it: &Object| it.schema().is_none_or(|id| schemas.contains(&id));
         self.ids_unlike(old).any(|id| match (old.get(id), new.get(id)) {
+            (Some(Object::Table(old)), Some(Object::Table(new))) if is_only_analyzed(old, new) => {
+                false
+            }
             (Some(Object::Table(old)), Some(Object::Table(new))) => {
                 is_used(old)
                     || is_used(new)

@@ -119,6 +119,12 @@ fn nothing_stands_that_went_by_definitions_from_before_its_turn() {
         "ALTER TABLE events ADD note text; CREATE SCHEMA other CREATE TABLE accounts (); COMMIT",
     );
     assert_eq!(run(&mut pair.booker, "COMMIT"), ["COMMIT"]);
+
+    pair.book();
+    run(&mut pair.booker, "INSERT INTO accounts VALUES (3, 0)");
+    run(&mut pair.watcher, "ANALYZE branches, accounts");
+    run(&mut pair.holder, "COMMIT");
+    assert_eq!(run(&mut pair.booker, "COMMIT"), ["COMMIT"]);
 }
 
 #[test]

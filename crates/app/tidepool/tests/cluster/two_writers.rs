@@ -250,9 +250,15 @@ fn retiring_the_old_copy_of_a_repository_leaves_the_sites_paired() {
     let retire = || succeed(pair.sites[0].tidepool(&words("backup --retire --to")).arg(&old));
     assert!(retire().contains("was keeping nothing"));
     // So it looks once the live repository has begun another series.
-    files(&old).iter().filter(|it| it.is_dir()).for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    let whole = old.with_extension("whole");
+    std::fs::rename(&old, &whole).unwrap();
+    std::fs::create_dir(&old).unwrap();
+    for file in files(&whole).iter().filter(|it| it.is_file()) {
+        std::fs::copy(file, old.join(file.file_name().unwrap())).unwrap();
+    }
     assert!(retire().contains("was keeping nothing"));
-    pair.switch_to(1);
+    succeed(&mut pair.command(1, "promote --accept-loss --from"));
+    await_closing(&pair, 0);
 }
 
 #[test]
