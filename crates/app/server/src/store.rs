@@ -155,6 +155,7 @@ impl Store {
         let config = tidepool_store::Config {
             index_bytes: options.index_mib.get().saturating_mul(1 << 20),
             copy_bytes_per_second: options.copy_bytes_per_second(),
+            cluster: secret.cluster(),
             trusts_old_files: options.trust_old_files,
             ..tidepool_store::Config::new(id, rand::random())
         };

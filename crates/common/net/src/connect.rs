@@ -13,8 +13,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    Addresses, Greeting, Key, Link, NetError, Party, Receiver, Secret, Sender, Service, handshake,
-    resolve,
+    Addresses, Greeting, Key, Link, NetError, Party, Receiver, Secret, Sender, handshake, resolve,
 };
 
 /// Just under the kernel's first retransmission, after which it would back off for ever longer.
@@ -30,6 +29,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Calls `address` (host:port) once, or during a rotation once for each secret.
 pub async fn connect(address: &str, secret: &Secret, greeting: Greeting) -> Result<Link, NetError> {
+    // The address may have gone to another cluster with the same secret.
+    let greeting = Greeting { cluster: greeting.cluster.or(secret.cluster()), ..greeting };
     for key in secret.keys() {
         match connect_with(address, secret, key, greeting).await {
             Err(NetError::WrongSecret) => {}
@@ -105,10 +106,7 @@ impl Dialer {
         secret: Secret,
         greeting: Greeting,
     ) -> Dialer {
-        // The address may have gone to another cluster, whose voters would admit the node.
-        let cluster =
-            greeting.cluster.or(secret.cluster().filter(|_| greeting.service == Service::Lease));
-        let greeting = Greeting { callee: Party::Store(store), cluster, ..greeting };
+        let greeting = Greeting { callee: Party::Store(store), ..greeting };
         Dialer::to(Target::Store(addresses.clone(), store), secret, greeting)
     }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 use openraft::alias::{EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
 use openraft::{EmptyNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
+use tidepool_base::ClusterId;
 use tidepool_membership::State;
 
 use crate::{ControlError, Types};
@@ -55,6 +56,12 @@ impl Record {
                 _ => None,
             });
         logged.or(meta.map(|meta| meta.last_membership.membership()))
+    }
+
+    /// Until `init` has finished, a leader's own attempt at an id may be in its log, uncommitted.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        let state = self.tentative_state();
+        state.verifier.and(state.cluster)
     }
 
     /// The state if all entries were committed, which some may never be.

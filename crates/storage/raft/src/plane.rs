@@ -12,7 +12,7 @@ use openraft::raft::StreamAppendError;
 use openraft::{ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidepool_base::StoreId;
+use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::{
     Command, Keeper, LeaseReport, ProbationReport, ProcessId, Proposal, State, Term, voters,
 };
@@ -298,11 +298,20 @@ impl Plane {
             .any(|voters| !voters.contains(&self.config.me.0))
     }
 
+    fn cluster(&self) -> Option<ClusterId> {
+        self.log.record().cluster().or(self.config.secret.cluster())
+    }
+
+    fn is_foreign(&self, theirs: Option<ClusterId>) -> bool {
+        theirs.zip(self.cluster()).is_some_and(|(theirs, own)| theirs != own)
+    }
+
     async fn connect_to_peers(self: Arc<Self>) {
         let (mut called, mut links) = (BTreeSet::new(), JoinSet::new());
         let Config { me, addresses, secret, .. } = &self.config;
+        let (caller_id, cluster) = (Party::Store(*me), self.cluster());
         let greeting =
-            Greeting { caller: Party::Store(*me), ..Greeting::anonymous(Service::Consensus) };
+            Greeting { caller: caller_id, cluster, ..Greeting::anonymous(Service::Consensus) };
         loop {
             for store in self.contacts().filter(|store| called.insert(*store)) {
                 let (dialer, plane) =
@@ -352,10 +361,13 @@ impl Plane {
             }
             sleep(RETRY).await;
             while let Some(Ok((store, record))) = asking.try_join_next() {
+                // A record of its own shows the difference. An empty one would be filled from the other's.
+                let is_empty = self.log.record().cluster().is_none();
+                let record = record.ok().filter(|it| !is_empty || !self.is_foreign(it.0.cluster()));
                 asked.remove(&store);
                 records.remove(&store);
                 running.remove(&store);
-                running.extend(matches!(record, Ok((_, true))).then_some(store));
+                running.extend(matches!(record, Some((_, true))).then_some(store));
                 records.extend(record.map(|(record, _)| (store, record)));
             }
             let (map, has_heard) =
@@ -404,10 +416,14 @@ impl Plane {
                 "refused a caller that is not the process at that store's address; compare --stores"
             );
         }
+        let is_foreign = self.is_foreign(link.greeting.cluster);
         let link_id = self.leases.lock().add_link(link.sender.clone());
         while let Ok(message) = link.receiver.message().await {
+            // The record is how a store finds out that it was given another cluster's directory.
+            let asks_for_record =
+                matches!(&message, ToVoter::Call { call, .. } if matches!(**call, Call::Recover));
             match message {
-                _ if !is_that_store() => break,
+                _ if !is_that_store() || (is_foreign && !asks_for_record) => break,
                 ToVoter::Call { id, call } => {
                     let (plane, sender) = (self.clone(), link.sender.clone());
                     tokio::spawn(async move {

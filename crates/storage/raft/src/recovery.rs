@@ -99,9 +99,7 @@ pub(crate) fn recover(
     let (abandoned, silent): (Vec<_>, Vec<_>) =
         unheard.partition(|store| given_up.as_ref().is_some_and(|all| all.contains(store)));
 
-    // Until `init` has finished, a leader's own attempt at an id may be in its log, uncommitted.
-    let states = records.iter().map(|record| record.tentative_state());
-    let clusters: Vec<_> = states.map(|state| state.verifier.and(state.cluster)).collect();
+    let clusters: Vec<_> = records.iter().map(|record| record.cluster()).collect();
     let known: Vec<_> = clusters.iter().flatten().collect();
     if known.iter().any(|cluster| *cluster != known[0]) {
         return match clusters[0] {

@@ -3,12 +3,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidepool_base::{Incarnation, StoreId};
+use tidepool_base::{ClusterId, Incarnation, StoreId};
 use tidepool_store_client::Lane;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub me: StoreId,
+    /// The only one whose map an empty disk takes, if the process knows it.
+    pub cluster: Option<ClusterId>,
     /// Must differ between boots: it keeps a late answer to one from being taken by the next. No
     /// client may be able to guess it, since a new journal marks its batches with it.
     pub seed: u64,
@@ -50,6 +52,7 @@ impl Config {
     pub fn new(me: StoreId, seed: u64) -> Config {
         Config {
             me,
+            cluster: None,
             seed,
             log_segment_bytes: 16 << 20,
             least_page_segment_bytes: 4 << 20,

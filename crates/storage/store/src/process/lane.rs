@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidepool_base::{Incarnation, Moment, StoreId, TreeId};
+use tidepool_base::{ClusterId, Incarnation, Moment, StoreId, TreeId};
 use tidepool_net::{
     Addresses, Dialer, Greeting, Link, Receiver, Secret, Sender, Service, shard_of,
 };
@@ -216,12 +216,11 @@ impl LaneThread {
             |it: &StoreId| *it != self.config.me && (are_few || replica.circle().contains(it));
         let stores = known.into_iter().filter(is_wanted);
         for store in stores.filter(|store| shared.called.borrow_mut().insert(*store)) {
-            spawn_local(shared.clone().keep_link(store, self.dialer(store)));
+            spawn_local(shared.clone().keep_link(store, self.dialer(store, replica.map().cluster)));
         }
     }
 
-    /// The greeting names no cluster: replicas compare theirs, and can say what is wrong.
-    fn dialer(&self, peer: StoreId) -> Dialer {
+    fn dialer(&self, peer: StoreId, cluster: Option<ClusterId>) -> Dialer {
         let greeting = Greeting {
             service: match self.lane {
                 Lane::Log => Service::Log,
@@ -229,7 +228,7 @@ impl LaneThread {
             },
             caller: tidepool_net::Party::Store(self.config.me),
             callee: tidepool_net::Party::Store(peer),
-            cluster: None,
+            cluster,
         };
         Dialer::to_store(&self.addresses, peer, self.secret.clone(), greeting)
     }

@@ -103,7 +103,12 @@ impl Replica {
 
     /// Returns whether the peer is of this cluster, and this replica's map is now as new as the peer's.
     fn hear_map(&mut self, peer: StoreId, theirs: &MapNews, body: &Body) -> bool {
-        if let Some(map) = theirs.whole.as_ref().filter(|map| map.succeeds(&self.map)) {
+        let own = self.map.cluster.or(self.config.cluster);
+        let foreign = theirs.cluster.filter(|it| own.is_some_and(|own| own != *it));
+        if let Some(map) = &theirs.whole
+            && foreign.is_none()
+            && map.succeeds(&self.map)
+        {
             // Only a store that `init` has yet to reach is empty for a good reason.
             if self.map.cluster.is_none() {
                 self.was_empty = true;
@@ -113,7 +118,6 @@ impl Replica {
             self.follow_map(map);
         }
         let (ours, presence) = (&self.map, self.attendance.of(self.now, peer));
-        let foreign = theirs.cluster.filter(|it| ours.cluster.is_some_and(|ours| ours != *it));
         presence.foreign_cluster = foreign;
         presence.map_version = Some(theirs.version).filter(|_| foreign.is_none());
         let is_level = theirs.cluster.is_some()

@@ -217,6 +217,17 @@ fn a_store_that_was_cut_off_fetches_only_the_deltas_that_it_missed() {
 }
 
 #[test]
+fn an_empty_disk_takes_only_the_map_of_the_cluster_that_it_is_tied_to() {
+    let mut cluster = Cluster::new();
+    for (tie, taken) in [(ClusterId(1), None), (ClusterId(0), Some(ClusterId(0)))] {
+        cluster.machine(A).tied_to = Some(tie);
+        cluster.boot_empty(A);
+        cluster.run(2000);
+        assert_eq!(cluster.status(A).cluster(), taken);
+    }
+}
+
+#[test]
 fn a_disk_from_elsewhere_is_never_served() {
     let mut other = Cluster::with(3, 1);
     other.save(1, image(0, 9, "another bank's"));

@@ -79,6 +79,7 @@ struct Wire {
 pub struct Machine {
     pub store: Option<Store>,
     pub disks: [MemoryDisk; 2],
+    pub tied_to: Option<tidepool_base::ClusterId>,
     /// What a slow disk has yet to do.
     jobs: Vec<(Lane, Job)>,
 }
@@ -230,6 +231,7 @@ impl Cluster {
     pub fn boot(&mut self, store: Party) {
         self.crash(store);
         let mut config = Config::small(store_id(store), self.random.random());
+        config.cluster = self.machine(store).tied_to;
         config.index_bytes = self.index_bytes.unwrap_or(config.index_bytes);
         if !self.compares {
             config.comparison_interval = Duration::from_secs(3600);
