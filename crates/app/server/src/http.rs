@@ -48,6 +48,10 @@ pub(crate) trait Monitored: Send + Sync + 'static {
     fn is_winding_down(&self) -> bool {
         false
     }
+    /// Whether new clients wait in its socket's queue for a program that is about to serve them.
+    fn is_changing_programs(&self) -> bool {
+        false
+    }
     /// Whether the last SIGHUP left it with an earlier secret or certificate.
     fn has_reload_failed(&self) -> bool {
         tidepool_net::has_reload_of_secrets_failed()
@@ -132,8 +136,11 @@ async fn ready(
     let last_good = &mut *last_good.lock();
     *last_good = good.map(|it| (Instant::now(), it)).or(*last_good);
     let lately = last_good.filter(|it| asks("patient") && it.0.elapsed() < SHORT_TROUBLE);
-    let status =
-        good.or(lately.map(|it| it.1)).filter(|it| it.is_success() || asks("draining=404"));
+    let soon = (asks("patient") && process.is_changing_programs()).then_some(StatusCode::OK);
+    let status = good
+        .or(soon)
+        .or(lately.map(|it| it.1))
+        .filter(|it| it.is_success() || asks("draining=404"));
     (
         status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE),
         obstacle.unwrap_or("ready".to_owned()) + "\n",

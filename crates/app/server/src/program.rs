@@ -5,7 +5,7 @@
 
 use std::ffi::CString;
 use std::net::TcpListener;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -15,12 +15,14 @@ use std::time::Duration;
 use std::{env, io};
 
 use parking_lot::Mutex;
+use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Deserializer, Serialize};
 use tidepool_base::Build;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 const CLEARED_VARIABLE: &str = "TIDEPOOL_PREDECESSOR_WAS_CLEARED";
+const HTTP_VARIABLE: &str = "TIDEPOOL_PREDECESSOR_HTTP_SOCKET";
 const VERSION_PATIENCE: Duration = Duration::from_millis(1500);
 pub(crate) const REHEARSAL_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) const NO_PROGRAM: &str = "does not have its program";
@@ -38,6 +40,8 @@ pub struct Successor {
     program: PathBuf,
     /// A node's socket for SQL. Clients that come meanwhile wait in its queue.
     listener: Option<OwnedFd>,
+    /// Its socket for HTTP. A balancer whose check is refused would hang up on those clients.
+    http: Option<OwnedFd>,
     /// Whether a node may take writes. A rollout is no full stop.
     is_cleared: bool,
 }
@@ -74,7 +78,7 @@ impl Programs {
             let is_known = found.is_some() && found == *self.last_found.lock();
             if is_known || is_of_build(&program, build).await {
                 *self.last_found.lock() = found;
-                return Some(Successor { program, listener: None, is_cleared: false });
+                return Some(Successor::of(program));
             }
         }
         None
@@ -85,7 +89,7 @@ impl Programs {
         let successor = self.find(build).await.ok_or(NO_PROGRAM)?;
         let rehearsal = async {
             // A release without that flag can still judge the others, and this program then looks at the files.
-            let can_check = run_with(&successor.program, "--help").await?.contains(CHECK_FILES);
+            let can_check = !successor.is_release_0_6().await?;
             let checker = if can_check { &successor } else { &Successor::this_program() };
             run_with(&checker.program, CHECK_FILES).await
         };
@@ -145,7 +149,21 @@ async fn is_of_build(program: &Path, build: Build) -> bool {
 impl Successor {
     /// Also if its file has been replaced.
     pub(crate) fn this_program() -> Successor {
-        Successor { program: "/proc/self/exe".into(), listener: None, is_cleared: false }
+        Successor::of("/proc/self/exe".into())
+    }
+
+    fn of(program: PathBuf) -> Successor {
+        Successor { program, listener: None, http: None, is_cleared: false }
+    }
+
+    /// That release can't check its files, and binds its port for HTTP itself.
+    async fn is_release_0_6(&self) -> Result<bool, String> {
+        Ok(!run_with(&self.program, "--help").await?.contains(CHECK_FILES))
+    }
+
+    pub(crate) async fn with_http(self, socket: OwnedFd) -> Successor {
+        let takes_it = timeout(VERSION_PATIENCE, self.is_release_0_6()).await == Ok(Ok(false));
+        Successor { http: takes_it.then_some(socket), ..self }
     }
 
     pub(crate) fn with(self, listener: OwnedFd, is_cleared: bool) -> Successor {
@@ -164,6 +182,10 @@ impl Successor {
         if let Some(listener) = self.listener {
             command.stdin(listener).env(CLEARED_VARIABLE, self.is_cleared.to_string());
         }
+        match self.http.as_ref().filter(|it| fcntl_setfd(it, FdFlags::empty()).is_ok()) {
+            Some(socket) => command.env(HTTP_VARIABLE, socket.as_raw_fd().to_string()),
+            None => command.env_remove(HTTP_VARIABLE),
+        };
         crate::hangups::ignore();
         command.exec()
     }
@@ -183,6 +205,18 @@ pub(crate) fn inherited_listener() -> io::Result<Option<TcpListener>> {
         Ok(true) => Ok(Some(input.as_fd().try_clone_to_owned()?.into())),
         Ok(false) | Err(_) => Ok(None),
     }
+}
+
+/// Call it once, and only if there is an [`inherited_listener`].
+#[allow(unsafe_code, reason = "a descriptor can be inherited only by its number")]
+pub(crate) fn inherited_http() -> io::Result<Option<TcpListener>> {
+    let Some(number) = env::var(HTTP_VARIABLE).ok().and_then(|it| it.parse().ok()) else {
+        return Ok(None);
+    };
+    // SAFETY: the predecessor has left it open for this call, so nothing else here owns it.
+    let socket = unsafe { OwnedFd::from_raw_fd(number) };
+    fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
+    Ok(Some(socket.into()))
 }
 
 pub(crate) fn was_predecessor_cleared() -> bool {

@@ -21,6 +21,8 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(15);
 const FAREWELL: Duration = Duration::from_millis(300);
 /// Less than the command waits for its answer.
 const HEIR_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a balancer has to see `/ready` fail before logins do. The shipped HAProxy file asks every 250 ms.
+const NOTICE: Duration = Duration::from_secs(1);
 
 impl Process {
     /// It stops counting as staying before it asks the others. So of two that ask each other, at most one leaves.
@@ -53,8 +55,12 @@ impl Process {
                 sleep(HEIR_PATIENCE / 4).await;
             }
         };
+        let retiring = async {
+            sleep(NOTICE).await;
+            self.clients.retire(seconds(self.options.retire_seconds)).await;
+        };
         tokio::select! {
-            () = self.clients.retire(seconds(self.options.retire_seconds)) => {}
+            () = retiring => {}
             () = until_none_stays => {}
         }
         if let connections @ 1.. = self.clients.connections() {

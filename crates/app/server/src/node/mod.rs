@@ -102,8 +102,10 @@ pub fn run_node(
         let mut signals = StopSignals::catch()?;
         let clients = node.clients.clone();
         crate::hangups::on_hangup(move || clients.reload())?;
+        let mut inherited_http = None;
         let sql = match crate::program::inherited_listener()? {
             Some(inherited) => {
+                inherited_http = crate::program::inherited_http()?;
                 node.door_is_open.send_replace(false);
                 tokio::net::TcpListener::from_std(inherited)?
             }
@@ -115,7 +117,11 @@ pub fn run_node(
             node.admits_cleartext.store(true, Ordering::Relaxed);
             tracing::warn!("clients on other machines may connect without TLS; see --require-tls");
         }
-        let http = process::listen(&node.options.http).await?;
+        let http = match inherited_http {
+            Some(inherited) => tokio::net::TcpListener::from_std(inherited)?,
+            None => process::listen(&node.options.http).await?,
+        };
+        let http_heirloom = http.as_fd().try_clone_to_owned()?;
         let peers = Listener::bind(&node.options.listen, node.secret.clone()).await?;
         let (mut inboxes, mut doors, mut links) = (Vec::new(), Vec::new(), Vec::new());
         for hub in &node.hubs {
@@ -144,10 +150,11 @@ pub fn run_node(
         tokio::spawn(node.clients.clone().keep_time());
         tokio::spawn(memory::Guard::new(&node.options)?.keep_watch(node.clone()));
         let succeeding = async {
-            tokio::select! {
+            let successor = tokio::select! {
                 successor = node.find_successor() => successor,
                 () = node.open_door_when_serving() => node.find_successor().await,
-            }
+            };
+            successor.with_http(http_heirloom).await
         };
         tokio::select! {
             successor = succeeding => {

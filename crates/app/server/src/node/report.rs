@@ -251,6 +251,10 @@ impl Monitored for Process {
             && (self.is_draining.load(Ordering::Relaxed) || supervisor.demotion().is_some())
     }
 
+    fn is_changing_programs(&self) -> bool {
+        !*self.door_is_open.borrow() && self.is_staying()
+    }
+
     fn has_reload_failed(&self) -> bool {
         tidepool_net::has_reload_of_secrets_failed() || self.clients.has_reload_failed()
     }

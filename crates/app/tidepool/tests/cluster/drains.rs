@@ -1,5 +1,7 @@
 //! `tidepool drain` never takes the last node. What a draining or troubled node does for pools and balancers.
 
+use std::time::{Duration, Instant};
+
 use rustix::process::{Pid, Signal, kill_process};
 use tidepool_testbed::postgres::NoTls;
 use tidepool_testbed::{Cluster, eventually, rows};
@@ -33,6 +35,15 @@ fn a_node_serves_on_until_its_deadline_or_until_no_other_stays() {
     rows(client, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1)");
     cluster.terminate("node1");
     eventually("it has ended too", || cluster.process("node0").find().is_none());
+}
+
+#[test]
+fn a_balancer_has_time_to_notice_a_drain_before_logins_fail() {
+    let cluster = start("--nodes 2");
+    let began = Instant::now();
+    start_leaving(&cluster, "node0");
+    eventually("it takes no login", || cluster.config(0).connect(NoTls).is_err());
+    assert!(began.elapsed() >= Duration::from_secs(1));
 }
 
 #[test]
