@@ -35,8 +35,15 @@ So a turn names the latest confirmed turns of its run, in any lane. Naming only 
 | Require most of the list to answer | One store that remains must do, and `status` and `accept-loss` are needed when most are down |
 | **Require the cluster to know most of the list, or else `--cluster`** (`adoption.rs`) | A map keeps removed stores' addresses, and a store that was started with the old list still has that. A foreign store knows neither |
 
+**Between stores.** They named no cluster, since replicas compare theirs. But an empty one has none to compare. Now `connect` names it in every greeting, and an empty lane is told which map to take,
+since release 0.6 names none. Consensus still gives a foreigner its record, and nothing else: hanging up would leave a store with the wrong directory waiting, where it now says so and exits.
+
+**`up`.** Storing the id at `init` would miss older directories, and refuse one whose stores' disks were replaced on purpose. So each `up` asks the stores that it runs, and then starts the nodes.
+Its stores get no flag: they start before the id exists, and are found again by their arguments.
+
 ## What remains
 
+- A store of release 0.6 names no cluster to the control plane.
 - Without `--cluster`, a list means the cluster that has taken over most of its addresses, or that once had them and still has one.
 - A restore's pages go straight to the stores. If the disks are copied and put back around the writing of a file, with no turn confirmed in between, nothing shows it.
 - A copy that has entered its addresses in its map is no longer displaced. If one of its stores never ran, the map still has the original's address for that one, so its lists must stay whole.

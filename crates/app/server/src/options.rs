@@ -217,6 +217,13 @@ impl ClusterOptions {
         self.book.get_or_init(|| StoreBook::new(&self.stores, self.id))
     }
 
+    /// The cluster that the stores have, if they tell it now.
+    pub async fn identify(&self) -> Option<ClusterId> {
+        let book = self.book();
+        book.ask_around(&self.admission().ok()?, |_| book.map().cluster.is_some()).await;
+        book.map().cluster
+    }
+
     /// Checks the list of stores, and reads the secret.
     pub fn admission(&self) -> Result<Secret, ServerError> {
         for (position, store) in self.stores.iter().enumerate() {
@@ -231,6 +238,9 @@ impl ClusterOptions {
 }
 
 pub fn cluster_id(text: &str) -> Result<ClusterId, &'static str> {
+    if text.is_empty() {
+        return Err("set TIDEPOOL_CLUSTER to the id that `tidepool init` or `status` shows");
+    }
     text.trim()
         .parse()
         .map(ClusterId)

@@ -1,11 +1,14 @@
 //! `tidepool up` and `tidepool down`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, value_parser};
 use tidepool_local::{Cluster, Shape, Shortfall, Started, Stopped, Wishes};
+use tidepool_server::ClusterOptions;
+
+use crate::operate::block_on;
 
 const MOST: i64 = Shape::MAX_PROCESSES_OF_A_ROLE as i64;
 
@@ -41,6 +44,11 @@ pub fn this_program() -> anyhow::Result<PathBuf> {
     std::env::current_exe().context("cannot find this program's own file")
 }
 
+fn identify(stores: &str, secret_file: &Path) -> Option<String> {
+    let stores = stores.split(',').map(String::from).collect();
+    Some(block_on(ClusterOptions::new(stores, secret_file.into()).identify())?.to_string())
+}
+
 impl Up {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Up { dir, nodes, stores, port, cache_mib, threads, placement } = self;
@@ -49,8 +57,8 @@ impl Up {
         let (program, build) = (this_program()?, tidepool_server::this_build().to_string());
         let password = std::env::var("TIDEPOOL_PASSWORD").ok().filter(|given| !given.is_empty());
         let waiting = |name: &str, why: &str| eprintln!("Waiting for {name}: {why}");
-        let Started { manifest, started, generated_password } =
-            Cluster::open_or_create(&dir)?.up(&program, &build, wishes, password, waiting)?;
+        let Started { manifest, started, generated_password } = Cluster::open_or_create(&dir)?
+            .up(&program, &build, wishes, password, identify, waiting)?;
 
         let Shape { nodes, stores, port, .. } = manifest.shape;
         let how = match started.len() {

@@ -119,6 +119,85 @@ fn a_named_cluster_is_the_only_one_that_is_taken() {
 }
 
 #[test]
+fn a_new_store_refuses_the_cluster_that_still_calls_its_address() {
+    let bank = start("--nodes 1");
+    let other = with_secret_of(&bank, start("--nodes 1 --stores 4"));
+    let machine = other.process("store3");
+    other.kill("store3");
+    let store = format!(
+        "store --cluster {} --listen {} --http {} --dir",
+        id_of(&bank),
+        machine.listen,
+        machine.http
+    );
+    let disk = bank.scratch().join("disk");
+    let run =
+        || Background::start(listing(&[(&bank, 0), (&bank, 1), (&bank, 2)], &store).arg(&disk));
+    let serves = || {
+        let stores = &crate::healing::status(&bank)["stores"];
+        machine.is_ready() && stores[3]["state"] == "serving"
+    };
+    let first = run();
+    eventually("it has joined its own cluster", serves);
+    drop(first);
+
+    // This time the other cluster is sure to reach the empty lanes first.
+    STORES.iter().for_each(|store| bank.pause(store));
+    ["logs", "pages"].iter().for_each(|lane| std::fs::remove_dir_all(disk.join(lane)).unwrap());
+    let mut second = run();
+    while !second.error_line().contains("the store has started") {}
+    std::thread::sleep(Duration::from_secs(1));
+    STORES.iter().for_each(|store| bank.resume(store));
+    eventually("it serves its own cluster again", serves);
+}
+
+/// What systemd would run, but on the ports of `beside`, from 20.
+fn command_of_unit(unit: &str, cluster: &str, beside: &Cluster) -> Command {
+    let path = format!("{}/../../../deploy/tidepool-{unit}.service", env!("CARGO_MANIFEST_DIR"));
+    let text = std::fs::read_to_string(path).unwrap();
+    let line = text.lines().find_map(|it| it.strip_prefix("ExecStart=")).unwrap();
+    let mut line = line.replace("%H", "127.0.0.1").replace("0.0.0.0", "127.0.0.1");
+    for (offset, port) in (20..).zip([":5432", ":7300", ":7380"]) {
+        line = line.replace(port, &format!(":{}", beside.port(offset)));
+    }
+    let mut command = listing(&[(beside, 0), (beside, 1), (beside, 2)], "");
+    command.args(line.split(' ').skip(1).map(|it| it.replace("${TIDEPOOL_CLUSTER}", cluster)));
+    command.envs([("TIDEPOOL_THREADS", "1"), ("TIDEPOOL_CACHE_MIB", "64")]);
+    command
+}
+
+#[test]
+fn a_node_of_up_or_of_the_units_refuses_a_cluster_that_has_taken_its_addresses() {
+    let (bank, rehearsal) = (start("--nodes 1"), start("--nodes 1"));
+    rows(&mut bank.connect(0), "CREATE TABLE whose AS SELECT 'bank'");
+    let (id, node) = (id_of(&bank), bank.process("node0"));
+    [&bank, &rehearsal].into_iter().for_each(Cluster::down);
+    copy_disks(bank.dir(), bank.scratch());
+    copy_disks(rehearsal.dir(), bank.dir());
+    STORES.iter().for_each(|store| bank.restart(store));
+    STORES.iter().for_each(|store| bank.wait_until_ready(store));
+
+    bank.restart("node0");
+    let is_refusal = |log: &str| log.contains("belongs to another cluster");
+    eventually("it has chosen", || node.is_ready() || is_refusal(&node.log_tail(20)));
+    assert!(!node.is_ready());
+    let mut of_unit = Background::start(&mut command_of_unit("node", &id, &bank));
+    while !is_refusal(&of_unit.error_line()) {}
+    for unit in ["node", "backup", "standby"] {
+        let refusal = fail(&mut command_of_unit(unit, "", &bank));
+        assert!(refusal.contains("TIDEPOOL_CLUSTER"), "{refusal}");
+    }
+
+    STORES.iter().for_each(|store| bank.kill(store));
+    copy_disks(bank.scratch(), bank.dir());
+    bank.up();
+    eventually("the unit's node serves", || bank.config(20).connect(NoTls).is_ok());
+    for node in [0, 20] {
+        assert_eq!(rows(&mut bank.connect(node), "TABLE whose"), ["bank"]);
+    }
+}
+
+#[test]
 fn one_store_of_a_copy_does_not_lead_to_the_original() {
     let bank = start("--nodes 2");
     rows(&mut bank.connect(0), "CREATE TABLE accounts AS SELECT 1");

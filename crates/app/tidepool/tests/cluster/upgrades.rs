@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
@@ -27,8 +28,10 @@ pub fn rollout_by(program: impl AsRef<Path>, cluster: &Cluster) -> Command {
 
 fn runs(cluster: &Cluster, name: &str, program: impl AsRef<Path>) -> bool {
     let pid = cluster.process(name).find();
-    let file = pid.and_then(|pid| std::fs::read_link(format!("/proc/{pid}/exe")).ok());
-    file == program.as_ref().canonicalize().ok()
+    // `up` keeps a link or a copy of each program under another name.
+    let version = |file: &Path| file.metadata().ok().map(|it| (it.len(), it.modified().unwrap()));
+    let file = pid.and_then(|pid| version(format!("/proc/{pid}/exe").as_ref()));
+    file == Some(version(program.as_ref()).unwrap())
 }
 
 fn start_load(cluster: &Cluster, seconds: u32) -> Load {
@@ -85,6 +88,37 @@ fn a_node_that_starts_as_another_build_becomes_the_members() {
         Background::start(cluster.command(&other).args(&cluster.process("node0").argv[1..]));
     cluster.wait_until_ready("node0");
     assert!(runs(&cluster, "node0", TIDEPOOL));
+}
+
+#[test]
+fn up_keeps_the_members_program_when_another_is_installed_in_its_place() {
+    let directory = tempfile::tempdir().unwrap();
+    let installed = other_build(directory.path());
+    let cluster = Cluster::start(&installed, &["--nodes", "2"]);
+    std::fs::remove_file(&installed).unwrap();
+    succeed(Command::new("cp").arg(TIDEPOOL).arg(&installed));
+    cluster.kill("node1");
+    cluster.restart("node1");
+    cluster.wait_until_ready("node1");
+    assert!(runs(&cluster, "node1", cluster.dir().join("programs").join(OTHER)));
+}
+
+#[test]
+fn a_patient_balancer_hears_nothing_of_a_rollout() {
+    let cluster = Cluster::start(TIDEPOOL, &["--nodes", "2"]);
+    let (other, node) = (other_build(cluster.scratch()), cluster.process("node0"));
+    let mut rollout = Background::start(&mut rollout_by(&other, &cluster));
+    let mut last_served = Instant::now();
+    while !rollout.has_ended() {
+        let asked = Instant::now();
+        match node.get("/ready?draining=404&patient") {
+            Ok(answer) if answer == "ready\n" => last_served = asked,
+            Ok(_) => {}
+            // Patience may run out on a slow machine.
+            Err(why) => assert!(last_served.elapsed() >= Duration::from_secs(2), "{why}"),
+        }
+    }
+    assert!(runs(&cluster, "node0", &other));
 }
 
 #[test]

@@ -8,12 +8,11 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crate::manifest::replace_file;
-use crate::{Error, Manifest, Process, Role, Shape, Signal, Wishes};
+use crate::{Error, Manifest, Process, Role, Shape, Signal, Wishes, programs};
 
 /// How `tidepool init` exits when the stores already hold a cluster.
 pub const EXIT_ALREADY_INITIALIZED: u8 = 3;
 
-pub(crate) const PROGRAMS: &str = "programs";
 /// What a store says that will never be ready again, and is not needed.
 const REMOVED: &str = "has been removed";
 const POLL: Duration = Duration::from_millis(20);
@@ -82,17 +81,19 @@ impl Cluster {
 
     /// Starts whatever is not running, with `program`, and waits until all is ready. If that
     /// takes long, `on_waiting` hears now and then which process is late, and why.
+    /// `identify` gives the id of the cluster at some stores, given its secret's file, if they tell it yet.
     pub fn up(
         mut self,
         program: &Path,
         build: &str,
         wishes: Wishes,
         password: Option<String>,
+        identify: impl Fn(&str, &Path) -> Option<String>,
         on_waiting: impl Fn(&str, &str),
     ) -> Result<Started, Error> {
         self.plan(program, wishes)?;
         self.offer(program, build)?;
-        let generated_password = match self.start(program, password, on_waiting) {
+        let generated_password = match self.start(program, password, identify, on_waiting) {
             Ok(generated_password) => generated_password,
             // What is slow is left to finish. What is broken leaves nothing half started.
             Err(error @ Error::NotReady { .. }) => return Err(error),
@@ -110,15 +111,8 @@ impl Cluster {
 
     /// Lets every process find `program` when the cluster asks for its `build`.
     pub fn offer(&self, program: &Path, build: &str) -> Result<(), Error> {
-        let programs = self.dir.join(PROGRAMS);
-        let (draft, link) = (programs.join(".new"), programs.join(build));
-        let offer = || {
-            std::fs::create_dir_all(&programs)?;
-            std::fs::remove_file(&draft).ok();
-            std::os::unix::fs::symlink(program, &draft)?;
-            std::fs::rename(&draft, &link)
-        };
-        offer().map_err(Error::at(&link))
+        let directory = self.dir.join(programs::DIRECTORY);
+        programs::keep(&directory, program, build).map_err(Error::at(&directory))
     }
 
     /// Records that a process which is started again from its command line is to run `program`.
@@ -160,8 +154,12 @@ impl Cluster {
         let mut processes = shape.processes(program, &self.dir);
         let mut surplus = Vec::new();
         for old in &self.manifest.processes {
+            let mut new = processes.iter_mut().find(|new| new.name == old.name);
+            if let Some((new, cluster)) = new.as_mut().zip(old.cluster()) {
+                new.tie_to(cluster);
+            }
             let Some(pid) = old.find() else { continue };
-            match processes.iter_mut().find(|new| new.name == old.name) {
+            match new {
                 None => surplus.push(old),
                 // When only the count of processes changes, running ones keep their share of the
                 // machine.
@@ -187,6 +185,7 @@ impl Cluster {
         &mut self,
         program: &Path,
         password: Option<String>,
+        identify: impl Fn(&str, &Path) -> Option<String>,
         on_waiting: impl Fn(&str, &str),
     ) -> Result<Option<String>, Error> {
         let logs = self.dir.join("logs");
@@ -203,8 +202,14 @@ impl Cluster {
             self.initialize(program, &password, deadline)?;
         }
         let mut next_reminder = Instant::now() + REMINDER;
+        let (stores, mut cluster) = (self.manifest.shape.store_addresses(), None);
         loop {
-            self.supervise()?;
+            self.supervise(cluster.as_deref())?;
+            // The ports are now held by this directory's stores, so their cluster is the one that is meant.
+            if cluster.is_none() {
+                cluster = identify(&stores, &self.dir.join("secret"));
+                self.supervise(cluster.as_deref())?;
+            }
             // A store that is not ready is the likelier cause.
             let mut processes = self.manifest.processes.iter().rev();
             let obstacle = |it: &Process| it.obstacle().filter(|why| !why.contains(REMOVED));
@@ -224,15 +229,27 @@ impl Cluster {
     }
 
     /// Starts each missing process, once. One that looked alive a moment ago may have been dying.
-    fn supervise(&mut self) -> Result<(), Error> {
+    /// A node has no disk to tell it its cluster, so it is started only once the id is known.
+    fn supervise(&mut self, cluster: Option<&str>) -> Result<(), Error> {
         let started_before = self.children.len();
-        for (index, process) in self.manifest.processes.iter_mut().enumerate().rev() {
+        for index in (0..self.manifest.processes.len()).rev() {
+            let process = &mut self.manifest.processes[index];
             if let Some(child) = self.children.get_mut(&index) {
                 if !matches!(child.try_wait(), Ok(None)) {
                     let (name, log) = (process.name.clone(), process.log.clone());
                     return Err(Error::Exited { name, log, tail: process.log_tail(10) });
                 }
             } else if process.pid == 0 || process.find().is_none() {
+                match (process.role, cluster) {
+                    (Role::Node, None) => continue,
+                    (Role::Node, Some(id)) if process.cluster().is_none_or(|its| its != id) => {
+                        process.tie_to(id);
+                        // It is found again by its arguments, also if this command is interrupted.
+                        self.manifest.write(&self.dir)?;
+                    }
+                    _ => {}
+                }
+                let process = &mut self.manifest.processes[index];
                 let child = process.spawn()?;
                 process.pid = child.id();
                 self.children.insert(index, child);
@@ -245,7 +262,7 @@ impl Cluster {
     }
 
     fn initialize(&mut self, program: &Path, password: &str, until: Instant) -> Result<(), Error> {
-        self.supervise()?;
+        self.supervise(None)?;
         let mut init = Command::new(program)
             .args(["init", "--stores", &self.manifest.shape.store_addresses(), "--secret-file"])
             .arg(self.dir.join("secret"))
@@ -255,7 +272,7 @@ impl Cluster {
             .spawn()
             .map_err(Error::at(program))?;
         while matches!(init.try_wait(), Ok(None)) {
-            let supervised = self.supervise();
+            let supervised = self.supervise(None);
             if supervised.is_err() || Instant::now() > until {
                 init.kill().ok();
                 supervised?;

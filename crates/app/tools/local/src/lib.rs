@@ -7,7 +7,7 @@
 //! secret         admits processes to the cluster
 //! password       the SQL password, if it was generated
 //! logs/NAME.log  each process's output
-//! programs/      a link to the program of each build that has run it
+//! programs/      the programs of the last builds that have run it
 //! store0/ ...    each store's data
 //! ```
 //!
@@ -18,6 +18,7 @@ mod cluster;
 mod error;
 mod manifest;
 mod process;
+mod programs;
 mod shape;
 
 pub use cluster::{Cluster, EXIT_ALREADY_INITIALIZED, Shortfall, Started, Stopped};

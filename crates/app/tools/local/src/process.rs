@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
+const CLUSTER: &str = "--cluster";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -70,6 +72,18 @@ pub(crate) fn value_of<'a>(flag: &str, arguments: &'a [String]) -> Option<&'a St
 impl Process {
     pub(crate) fn add_flag(&mut self, flag: &str, value: impl fmt::Display) {
         self.argv.extend([format!("--{flag}"), value.to_string()]);
+    }
+
+    pub(crate) fn cluster(&self) -> Option<&String> {
+        value_of(CLUSTER, &self.argv)
+    }
+
+    /// Has it refuse any cluster but that, from its next start.
+    pub(crate) fn tie_to(&mut self, cluster: &str) {
+        match self.argv.iter_mut().skip_while(|it| *it != CLUSTER).nth(1) {
+            Some(value) => cluster.clone_into(value),
+            None => self.argv.extend([CLUSTER, cluster].map(String::from)),
+        }
     }
 
     /// The arguments without the program, which may have been rebuilt elsewhere.

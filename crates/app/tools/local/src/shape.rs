@@ -111,7 +111,7 @@ impl Shape {
             process.add_flag("http", http);
             process.add_flag("stores", self.store_addresses());
             process.add_flag("secret-file", dir.join("secret").display());
-            process.add_flag("programs", dir.join(crate::cluster::PROGRAMS).display());
+            process.add_flag("programs", dir.join(crate::programs::DIRECTORY).display());
             process
         };
         let nodes = (0..self.nodes).map(|index| {
