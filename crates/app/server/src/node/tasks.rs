@@ -82,7 +82,7 @@ pub(super) async fn perform(
             reply(link, tasks.with_live(|node, _| node.log_excerpt(after, through, from))).await;
         }
         Task::ReadRows(keys, snapshot) => {
-            reply_in_time(link, async { Ok(read_rows(tasks.begin()?, &keys, snapshot).await) })
+            reply_in_time(link, async { Ok(read_rows(&tasks.engine()?, &keys, snapshot).await) })
                 .await
         }
         Task::StoreFeed(parcel) => {

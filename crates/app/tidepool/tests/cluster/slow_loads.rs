@@ -97,3 +97,33 @@ fn a_prepared_lock_on_a_page_that_all_stores_have_lost_stops_no_other_table() {
     client.batch_execute("ROLLBACK PREPARED 'p'").unwrap();
     client.batch_execute("TRUNCATE slips; INSERT INTO slips VALUES (2)").unwrap();
 }
+
+#[test]
+fn a_slot_does_not_wait_for_the_lost_page_of_a_dropped_table() {
+    let (cluster, scan) = start_with_slips();
+    let (mut client, mut doomed) = (cluster.connect(0), cluster.connect(1));
+    rows(&mut doomed, "ALTER TABLE slips ADD uses int; INSERT INTO slips VALUES (2, '', 0)");
+    rows(&mut client, "CREATE PUBLICATION everything FOR ALL TABLES");
+    rows(&mut client, "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')");
+    // The capture must read the row of an increment.
+    let mut add = |times| {
+        (0..times)
+            .for_each(|_| _ = rows(&mut doomed, "UPDATE slips SET uses = uses + 1 WHERE id = 2"));
+    };
+    add(60);
+    assert!(damage_all(&cluster, &scan) >= 3);
+    add(3);
+    cluster.kill("node1");
+
+    rows(&mut client, "INSERT INTO other VALUES (1)");
+    rows(&mut client, "DROP TABLE slips");
+    let peek = "SELECT FROM pg_logical_slot_peek_binary_changes(
+        'slot', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')";
+    rows(&mut client, "SET statement_timeout = '2min'");
+    // It succeeds if the capture has got ahead of the death.
+    if let Err(error) = client.batch_execute(peek) {
+        assert_eq!(error.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE), "{error:?}");
+        assert!(format!("{error:?}").contains("a table with a lost page"), "{error:?}");
+        await_trimmed_logs(&cluster);
+    }
+}

@@ -3,8 +3,10 @@
 //! A busy shard takes many milliseconds to answer. So the next logs are read and merged, and the last parcels are committed,
 //! while the capture's own thread only computes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
@@ -15,11 +17,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidepool_base::control::View;
 use tidepool_base::{Row, Timestamp, TreeId};
-use tidepool_catalog::{Errand, FeedState};
+use tidepool_catalog::{Errand, FeedState, garbage_entry};
 use tidepool_feed::{Capture, Cluster, LoggedChange, Parcel};
 use tidepool_txn::panics::contain;
-use tidepool_txn::{EngineError, RowKey};
-use tidepool_types::{Result, SqlError, timestamp_from_unix_micros};
+use tidepool_txn::{Engine, EngineError, RowKey};
+use tidepool_types::{Result, SqlError, sql_error, timestamp_from_unix_micros};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, sleep};
@@ -45,6 +47,8 @@ const PASSING: EngineError = EngineError::NO_ANSWER;
 pub(in crate::node) enum Refusal {
     SnapshotTooOld,
     TreeDropped,
+    /// See [`has_lost_for_good`].
+    RowsLost,
     DiskFull,
     Passing,
 }
@@ -63,6 +67,12 @@ impl Refusal {
         SqlError::from(match self {
             Refusal::SnapshotTooOld => EngineError::SnapshotTooOld,
             Refusal::TreeDropped => EngineError::TreeDropped,
+            Refusal::RowsLost => {
+                return sql_error!(
+                    DATA_CORRUPTED,
+                    "a table with a lost page was dropped or emptied before its changes were read"
+                );
+            }
             Refusal::DiskFull => EngineError::DiskFull,
             Refusal::Passing => PASSING,
         })
@@ -71,18 +81,44 @@ impl Refusal {
 
 /// A shard's side of [`Cluster::read`].
 pub(in crate::node) async fn read_rows(
-    errand: Errand,
+    engine: &Rc<dyn Engine>,
     keys: &[RowKey],
     snapshot: Timestamp,
 ) -> Result<Vec<Option<Row>>, Refusal> {
+    let errand = Errand::begin(engine).map_err(Refusal::of)?;
     let (mut rows, mut bytes) = (Vec::with_capacity(keys.len()), 0);
     while rows.len() < keys.len() && bytes < BYTES_PER_TASK {
         let next = keys[rows.len()..].iter().take(KEYS_PER_REQUEST).cloned().collect();
-        let more = errand.read_some(next, snapshot).await.map_err(Refusal::of)?;
+        let more = match errand.read_some(next, snapshot).await {
+            Err(EngineError::PageLost)
+                if has_lost_for_good(engine, keys, snapshot).await == Ok(true) =>
+            {
+                return Err(Refusal::RowsLost);
+            }
+            more => more.map_err(Refusal::of)?,
+        };
         bytes += more.iter().flatten().map(|row| row.len()).sum::<usize>();
         rows.extend(more);
     }
     Ok(rows)
+}
+
+/// Whether one of the keys is in a quarantined tree that has lost its name. Until then the page is worth waiting for.
+/// But now the quarantine, and so the logs, wait for the tree to be freed, and that waits for the feed.
+async fn has_lost_for_good(
+    engine: &Rc<dyn Engine>,
+    keys: &[RowKey],
+    snapshot: Timestamp,
+) -> Result<bool, EngineError> {
+    for (tree, key) in BTreeMap::from_iter(keys.iter().map(|key| (key.tree, key))) {
+        let errand = Errand::begin(engine)?;
+        if errand.read(garbage_entry(tree), None).await?.is_some()
+            && errand.read(key.clone(), Some(snapshot)).await == Err(EngineError::PageLost)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Runs the capture until it fails, or this future is dropped. Returns the last state that it knows to be stored.

@@ -111,6 +111,8 @@ impl Scribe {
             if is_lasting(&error) && failed_at.replace(stored.through) == Some(stored.through) {
                 let reason = format!("commits could not be captured: {}", error.message);
                 _ = tidepool_feed::abandon(&self.engine, &stored, &reason).await;
+                // A dropped tree that was kept for the feed may in turn be keeping the logs.
+                _ = tidepool_catalog::collect_garbage(&self.engine).await;
             }
             sleep(LOOK_INTERVAL).await;
         }
