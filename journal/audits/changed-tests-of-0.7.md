@@ -27,6 +27,7 @@ Changes that only add cases or follow a signature are left out. [The fourth read
 | Assertions on a commit's turns and rank became the error `Misfit` | A slip must not end a node | Yes. It is XX000, which neither of the simulator's checks of errors excuses. |
 | `passwords.rs`, `feed/forks.rs` | More cases | Stricter. |
 | Three scripts of known issues are gone | Their bugs were fixed | Rightly. Each was run as 0.6 had it against `4b143771`, and none showed its bug. |
+| `a_bank_goes_back_with_its_rows_and_sequences` gives its later table on PostgreSQL the owner that it has on tidepool | `go-back` now refuses a table that a superuser owns there and a role owns here | No assertion changed. Not yet seen by a second reader. |
 
 ## Repaired besides
 

@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
+Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -47,6 +47,7 @@ Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A prepared SET still worked after NOSUPERUSER](prepared-set-outlived-the-superuser.md) | fixed |
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
 | security | [A restored trigger ran as its table's owner in spite of `confine_code`](restored-trigger-lost-its-maker.md) | fixed |
+| security | [A revocation was inferred from webpki's choice of error, and sound chains were refused](revocation-was-inferred-from-an-error.md) | fixed |
 | security | [A revoked certificate logged in if an older list came first](revoked-certificate-logs-in.md) | fixed |
 | security | [Five things were allowed that PostgreSQL denies](rights-were-laxer-than-postgresqls.md) | fixed |
 | security | [A role could exempt itself from the audit trail before an upgrade](role-exempted-itself-before-an-upgrade.md) | fixed |
@@ -440,6 +441,7 @@ Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A large transaction lost its last writes in a recovery](intents-resolved-before-late-ones.md) | fixed |
 | loss | [Intents were lost with a page that had moved](intents-were-lost-with-a-page-that-had-moved.md) | fixed |
 | loss | [A timeout at a transaction's first spill made it lose its own later updates](interrupted-first-spill-lost-later-updates.md) | fixed |
+| loss | [A parallel UPDATE of primary keys lost index entries](parallel-update-of-keys-lost-index-entries.md) | fixed |
 | loss | [A write that ROLLBACK TO had undone was committed](rolled-back-write-commits.md) | fixed |
 | loss | [A large transaction loses a write that it made before a savepoint](write-before-a-savepoint-is-lost.md) | fixed |
 | wrong | [DECLARE CURSOR accepted a WITH that writes](cursor-runs-a-writing-with.md) | fixed |
@@ -695,9 +697,12 @@ Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`tidepool check` left a waiting session for each table that it gave up](check-left-its-sessions-waiting.md) | fixed |
 | stop | [`tidepool check` waited for ever behind a migration that waits for a prepared transaction](check-waited-behind-a-migration.md) | fixed |
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
+| stop | [A drain stalled PgBouncer behind HAProxy](drain-stalls-pgbouncer.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
+| stop | [Behind HAProxy, a rollout dropped connections that should wait](rollout-drops-waiting-connections.md) | fixed |
 | stop | [A rollout stopped all nodes, though none could start again](rollout-stopped-nodes-that-could-not-start.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
+| stop | [`up` lost the running build's program](up-loses-the-running-program.md) | fixed |
 | promise | [`tidepool check` said that 204 sound stores did not answer](check-calls-all-stores-at-once.md) | fixed |
 | promise | [A rotation of the secret made `tidepool check` report pages that can't be read](check-during-a-rotation.md) | fixed |
 | promise | [A rollout passed over a store that was silent when it began](rollout-passed-over-a-store-that-was-back.md) | fixed |
@@ -887,6 +892,7 @@ Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [A replay read all that a log kept for a backup](replay-read-what-was-kept-for-a-backup.md) | fixed |
 | promise | [A recovery waited for ever for a page that all stores had lost](replay-waits-for-a-lost-page.md) | fixed |
 | promise | [Two silent stores among many got sound nodes evicted](silent-stores-get-sound-nodes-evicted.md) | fixed |
+| promise | [The simulator audited before a queued request had run](simulator-audited-before-a-queued-request.md) | fixed |
 | promise | [A sound node stayed on probation](sound-node-stays-on-probation.md) | fixed |
 | promise | [A timeout did not end a spill's or a slot's wait for the log](timeout-waits-for-a-slow-log.md) | fixed |
 | promise | [Unused channels held up a node's notifications](unused-channels-hold-up-notifications.md) | fixed |
@@ -1098,6 +1104,7 @@ Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [A cold start on two bad disks did not wait for a witness that had once been away](witness-that-was-away-not-awaited.md) | fixed |
 | loss | [Six stores in zones started after two bad disks, without acknowledged commits](witnesses-come-too-late.md) | fixed |
 | wrong | [A new process adopted another cluster with the same secret](new-process-adopts-another-cluster.md) | fixed |
+| wrong | [A restarted node joined another cluster](restarted-node-joins-another-cluster.md) | fixed |
 | stop | [Over a slow link, a catch-up sent its data many times](catch-up-over-a-slow-link.md) | fixed |
 | stop | [After a power cut and one lost disk, the cluster waited for a store that had died before](cold-start-waits-for-a-dead-store.md) | left |
 | stop | [A commit that was larger than the space left stalled its node, again and again](commit-larger-than-the-space-left.md) | fixed |
@@ -1117,6 +1124,7 @@ Of 1038: 1009 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [The last release opened upgraded stores, and marked their disks as bad](last-release-wrecks-upgraded-stores.md) | fixed |
 | stop | [After two old disks, a late store's Raft log conflicted with the others'](late-witness-breaks-raft.md) | fixed |
 | stop | [A cluster of 180 stores kept no leader](many-stores-kept-no-leader.md) | fixed |
+| stop | [A new store with `--cluster` took another cluster's map](new-store-takes-another-clusters-map.md) | fixed |
 | stop | [A store that was upgraded on a full disk could not tell a bad sector](no-witness-file-on-a-full-disk.md) | fixed |
 | stop | [With one store full and another dead, commits spent the reserve, and DROP hung](one-full-store-and-one-dead.md) | fixed |
 | stop | [With one store full and another silent, commits spend the reserve](one-full-store-and-one-silent.md) | fixed |

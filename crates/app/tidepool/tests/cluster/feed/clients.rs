@@ -130,6 +130,7 @@ fn a_bank_goes_back_with_its_rows_and_sequences() {
     let mut admin = it.postgres.connect("postgres");
     rows(&mut admin, "SET default_transaction_read_only = off");
     rows(&mut admin, "CREATE TABLE ledger.later (n int PRIMARY KEY)");
+    rows(&mut admin, "ALTER TABLE ledger.later OWNER TO teller");
     rows(&mut teller, "INSERT INTO ledger.later VALUES (7)");
     rows(&mut admin, "ALTER SUBSCRIPTION tidepool_way_back REFRESH PUBLICATION");
     eventually("it is copied", || {

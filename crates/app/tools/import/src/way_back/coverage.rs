@@ -111,7 +111,7 @@ pub(super) fn check(
             }
             Some(_) => obstacles.push(format!("PostgreSQL does not follow {name}; run {refresh} there")),
             None => obstacles
-                .push(format!("PostgreSQL does not follow {name}; create that there, and run {refresh}")),
+                .push(format!("PostgreSQL does not follow {name}; create that there with the same owner, and run {refresh}")),
         }
     }
     for name in followed.keys().filter(|&name| !ours.contains_key(name)) {
