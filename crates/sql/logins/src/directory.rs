@@ -3,7 +3,7 @@
 //! **Invariant: a login succeeds only if the directory has just accepted its password.** Nothing is remembered, so a person who is
 //! disabled there is refused by every node at once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -108,13 +108,16 @@ impl Directory {
         };
         let mut servers = Vec::from_iter(rule.servers.iter().map(|it| (it, known(it))));
         servers.sort_by_cached_key(|it| it.1.is_distrusted());
+        let mut turns = VecDeque::from_iter(servers.iter().map(|it| (it, false)));
         let mut failures = Vec::new();
-        for (position, ((host, port), server)) in servers.iter().enumerate() {
-            let began = Instant::now();
+        while let Some((entry @ ((host, port), server), is_postponed)) = turns.pop_front() {
+            let (began, may_postpone) = (Instant::now(), !is_postponed && !turns.is_empty());
+            let mut is_passed_over = false;
             let asking = async {
                 let addresses = addresses_of(host, *port).await?;
                 let _place = timeout(ANSWER_TIMEOUT, server.connections.acquire()).await?;
-                if server.has_failed_since(began) && position + 1 < servers.len() {
+                if may_postpone && server.has_failed_since(began) {
+                    is_passed_over = true;
                     return Err(DirectoryError::Unavailable(
                         "it has just failed another login".into(),
                     ));
@@ -128,7 +131,11 @@ impl Directory {
                     if began.elapsed() >= CONNECT_TIMEOUT {
                         *server.failed_at.lock() = Some(Instant::now());
                     }
-                    failures.push(format!("{}:{port}: {cause}", host.to_str()))
+                    if is_passed_over {
+                        turns.push_back((entry, true));
+                    } else {
+                        failures.push(format!("{}:{port}: {cause}", host.to_str()));
+                    }
                 }
                 verdict => {
                     *server.failed_at.lock() = None;

@@ -175,6 +175,32 @@ fn a_crowd_gets_in_by_the_second_server_and_the_silent_first_is_then_asked_last(
 }
 
 #[test]
+fn a_server_that_has_failed_other_logins_is_still_asked_if_the_next_is_down() {
+    const STALLED: usize = 64;
+    let slapd = Slapd::start();
+    let (cluster, door) = (slapd.cluster(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (port, behind) = (door.local_addr().unwrap().port(), slapd.ports.first);
+    std::thread::spawn(move || {
+        let _stalled = Vec::from_iter(door.incoming().take(STALLED));
+        for node in door.incoming().flatten() {
+            let server = TcpStream::connect(("127.0.0.1", behind)).unwrap();
+            let back = (server.try_clone().unwrap(), node.try_clone().unwrap());
+            for (mut from, mut to) in [(node, server), back] {
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    let rule = format!("ldapserver=\"localhost:{port} localhost:1\" ldaptls=1 {SIMPLE}");
+    ask_for_staff(&cluster, &rule);
+    let log_in = || cluster.config(0).user("ann").password("hush-ann").connect(NoTls).is_ok();
+    let refused = std::thread::scope(|scope| {
+        let crowd = Vec::from_iter((0..STALLED + 16).map(|_| scope.spawn(log_in)));
+        crowd.into_iter().map(|it| it.join().unwrap()).filter(|got_in| !got_in).count()
+    });
+    assert_eq!(refused, STALLED);
+}
+
+#[test]
 fn the_directory_alone_decides_and_names_stay_text() {
     let slapd = Slapd::start();
     let cluster = slapd.cluster();
