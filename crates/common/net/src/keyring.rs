@@ -30,8 +30,7 @@ struct Files {
 
 impl Files {
     fn encrypts_data(&self, secret: &Path) -> bool {
-        let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
-        identity(secret).is_some_and(|it| self.keys.iter().any(|key| identity(key) == Some(it)))
+        self.keys.iter().any(|key| is_same_file(secret, key))
     }
 
     /// A process that starts during a rotation refuses the new secret just as a reload would, but it still serves.
@@ -63,6 +62,11 @@ pub(crate) fn note_key_file(path: &Path) {
         files.keys.push(path.into());
         files.refuse_successors_of_keys();
     }
+}
+
+pub fn is_same_file(one: &Path, other: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
+    identity(one).is_some_and(|it| identity(other) == Some(it))
 }
 
 fn read(path: &Path) -> Result<Vec<Key>, SecretError> {

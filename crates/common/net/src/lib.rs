@@ -33,7 +33,7 @@ pub use connect::{Dialer, Listener, connect, room_for_strangers};
 pub use error::NetError;
 pub use handshake::{Greeting, Party, Service};
 pub use key::{Key, SecretError, read_private_file};
-pub use keyring::{has_reload_of_secrets_failed, reload_secrets};
+pub use keyring::{has_reload_of_secrets_failed, is_same_file, reload_secrets};
 pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender, shard_of};
 pub use listen::listen;
 pub use names::resolve;

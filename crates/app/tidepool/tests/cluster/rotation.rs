@@ -326,6 +326,24 @@ fn a_secret_that_encrypts_data_is_not_rotated_away() {
 }
 
 #[test]
+fn no_backup_is_made_with_a_key_that_a_rotation_would_overwrite() {
+    let (cluster, scratch) = (start("--nodes 1"), tempfile::tempdir().unwrap());
+    let secret = cluster.dir().join("secret");
+    let [link, copy, repository] = ["link", "copy", "repository"].map(|it| scratch.path().join(it));
+    std::os::unix::fs::symlink(&secret, &link).unwrap();
+    fs::copy(&secret, &copy).unwrap();
+    let backup = |key: &Path| {
+        let mut command = cluster.tidepool(&["backup", "--to"]);
+        command.arg(&repository).arg("--key-file").arg(key);
+        command
+    };
+    for key in [&secret, &link] {
+        assert_names(&fail(&mut backup(key)), &["is the cluster's secret file"]);
+    }
+    succeed(&mut backup(&copy));
+}
+
+#[test]
 fn a_rollout_touches_nothing_unless_every_process_could_start_again() {
     let bank = authority(10);
     let (cluster, files) = start_with_certificates(&bank, "2");

@@ -40,6 +40,16 @@ pub struct KeyOptions {
     key_file: Option<PathBuf>,
 }
 
+impl KeyOptions {
+    /// A rotation asks only nodes and stores, so it would overwrite the key unawares.
+    pub(crate) fn expect_apart_from(&self, secret: &std::path::Path) -> Result<(), Error> {
+        match self.key_file.as_ref().filter(|it| tidepool_net::is_same_file(it, secret)) {
+            Some(path) => Err(Error::KeyIsSecret(path.display().to_string())),
+            None => Ok(()),
+        }
+    }
+}
+
 /// Says that a *base* is complete: all rows, and enough log to make them one moment's.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest {

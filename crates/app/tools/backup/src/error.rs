@@ -63,6 +63,11 @@ pub enum Error {
     IsCopying,
     #[error("the key file cannot be used")]
     KeyFile(#[from] tidepool_net::SecretError),
+    #[error(
+        "the --key-file {0} is the cluster's secret file, so a new secret would destroy the key to every backup. \
+         Copy the file, and give the copy as the key"
+    )]
+    KeyIsSecret(String),
     #[error("{file} {problem}")]
     Key { file: String, problem: &'static str },
     #[error("stopped before the backup was complete")]

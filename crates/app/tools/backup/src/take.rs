@@ -143,6 +143,7 @@ pub async fn backup(
     stop: &Rc<Cell<bool>>,
     announce: &dyn Fn(News),
 ) -> Result<(), Error> {
+    options.key.expect_apart_from(&cluster.secret_file)?;
     let mut archive = Archive::open(&options.to, &options.key, true)?;
     archive.outlasts_outages = options.follow;
     let patience = if options.follow { Patience::until(stop) } else { Patience::default() };
