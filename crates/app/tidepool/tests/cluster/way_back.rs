@@ -111,6 +111,38 @@ fn urls_that_ask_for_read_write_lock_no_command_out() {
     let said = succeed(&mut it.cluster.tidepool(&["go-back", &old, "--from", &new]));
     assert_names(&said, &["1 row"]);
     assert!(it.source_as("app").is_some());
+    succeed(&mut it.cluster.tidepool(&["go-back", &old, "--from", &new]));
+}
+
+#[test]
+fn a_url_that_asks_for_read_write_passes_over_a_former_primary() {
+    for flags in [&[], CUT_OVER] {
+        let (it, former) = (Move::new(PAYMENTS), tidepool_testbed::Postgres::start());
+        rows(&mut former.connect("postgres"), PAYMENTS);
+        let fence = "ALTER DATABASE postgres SET default_transaction_read_only = on";
+        rows(&mut former.connect("postgres"), fence);
+        it.source(PAY);
+        let live = format!("127.0.0.1:{}", it.postgres.port());
+        let alone = former.url("postgres") + "?target_session_attrs=read-write";
+        let import = |url: &str| {
+            let mut command = it.cluster.tidepool(&["import", url, "--to", &url_of(&it.cluster)]);
+            command.args(flags);
+            command
+        };
+        assert_names(&fail(&mut import(&alone)), &["asks for read-write"]);
+        succeed(&mut import(&alone.replace("/postgres?", &format!(",{live}/postgres?"))));
+        assert_eq!(it.target("SELECT count(*) FROM payments"), ["1"]);
+    }
+}
+
+#[test]
+fn a_return_that_accepts_a_loss_needs_no_host_that_takes_writes() {
+    let it = with_a_way_back(Move::new(PAYMENTS));
+    it.cluster.kill("node0");
+    let gone = url_of(&it.cluster) + "?target_session_attrs=read-write";
+    let old = it.postgres.url("postgres");
+    succeed(&mut it.cluster.tidepool(&["go-back", &old, "--from", &gone, "--accept-loss"]));
+    assert!(it.source_as("app").is_some());
 }
 
 #[test]

@@ -13,7 +13,7 @@ use tidepool_net::authorities::{Authorities, Trusted};
 use tidepool_pgclient::tls_config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::Error;
+use crate::{Error, follow, way_back};
 
 pub(crate) const APPLICATION: &str = "tidepool import";
 pub(crate) const SILENCE: std::time::Duration = std::time::Duration::from_secs(10);
@@ -51,13 +51,15 @@ pub(crate) struct Address {
 
 impl Address {
     pub fn of_source(url: &str) -> Result<Address, Error> {
-        let address = Address::parse("source", url, "PGPASSWORD")?;
+        let address = Address::parse("source", url, "PGPASSWORD")?.narrowed()?;
         Ok(Address { own_settings: CHECKS_ARE_NOT_PLANNED, ..address })
     }
 
     /// What the source's roles wrote runs there as its owner, and never as the importing role.
     pub fn of_target(url: &str) -> Result<Address, Error> {
-        let mut address = Address::parse("target", url, "TIDEPOOL_PASSWORD")?;
+        let listed = Address::parse("target", url, "TIDEPOOL_PASSWORD")?;
+        // A return that accepts a loss does without it. For all else, the driver says why no host will do.
+        let mut address = listed.narrowed().unwrap_or(listed);
         // Any node will do, so its many connections use all that are listed.
         address.config.load_balance_hosts(postgres::config::LoadBalanceHosts::Random);
         Ok(Address { own_settings: CONFINEMENT, ..address })
@@ -95,7 +97,7 @@ impl Address {
         let roots = verify.then(|| trusted_roots(root_certificate.as_deref())).transpose();
         set_up(&mut config);
         let tls = tls_config(roots.map_err(wrong)?);
-        let address = Address {
+        Ok(Address {
             side,
             own_settings: "",
             listed: config.clone(),
@@ -103,37 +105,64 @@ impl Address {
             tls,
             ssl_mode: ssl_mode.into(),
             root_certificate,
-        };
-        match address.config.get_target_session_attrs() {
-            TargetSessionAttrs::ReadWrite => address.without_standbys(),
-            _ => Ok(address),
-        }
+        })
     }
 
-    /// The driver's own test would also pass over a database that a cutover has made read-only, and so lock that cutover out.
-    /// `pg_dump` and the stream of changes must get the same server too.
-    fn without_standbys(self) -> Result<Address, Error> {
+    fn asks_for_writes(&self) -> bool {
+        self.listed.get_target_session_attrs() == TargetSessionAttrs::ReadWrite
+    }
+
+    /// For `read-write`, keeps the hosts that the driver would take, and those that a move has closed, which must not be
+    /// locked out. `pg_dump` and the stream of changes then get the same server too.
+    fn narrowed(&self) -> Result<Address, Error> {
+        if !self.asks_for_writes() {
+            return Ok(self.clone());
+        }
         let only = |positions: &[usize]| Address {
             config: with_hosts(&self.listed, positions),
             ..self.clone()
         };
-        let is_standby = |position| -> Result<bool, Error> {
-            let mut client = only(&[position]).connect_as_it_is()?;
-            Ok(client.query_one("SELECT pg_catalog.pg_is_in_recovery()", &[])?.get(0))
-        };
-        let (mut primaries, mut failure) = (Vec::new(), None);
+        let (mut fit, mut failure) = (Vec::new(), None);
         for position in 0..self.listed.get_hosts().len().max(self.listed.get_hostaddrs().len()) {
-            match is_standby(position) {
-                Ok(false) => primaries.push(position),
-                Ok(true) => {}
+            let host = only(&[position]);
+            let is_fit = || Ok(host.takes_writes()? || host.is_closed_by_a_move()?);
+            match is_fit() {
+                Ok(true) => fit.push(position),
+                Ok(false) => {}
                 Err(error) => failure = Some(error),
             }
         }
-        if primaries.is_empty() {
-            let problem = "it asks for read-write, and all its hosts are standbys".into();
-            return Err(failure.unwrap_or(Error::Url { side: self.side, problem }));
+        if fit.is_empty() {
+            return Err(failure.unwrap_or(self.is_read_only()));
         }
-        Ok(only(&primaries))
+        Ok(only(&fit))
+    }
+
+    /// If the URL asks for `read-write`, a server that no longer takes writes may have a successor with later commits.
+    pub fn expect_writes_as_asked(&self) -> Result<(), Error> {
+        if self.asks_for_writes() && !self.takes_writes()? {
+            return Err(self.is_read_only());
+        }
+        Ok(())
+    }
+
+    fn is_read_only(&self) -> Error {
+        let problem = "it asks for read-write, and the server is read-only or a standby".into();
+        Error::Url { side: self.side, problem }
+    }
+
+    fn takes_writes(&self) -> Result<bool, Error> {
+        let sql = "SELECT pg_catalog.current_setting('transaction_read_only')";
+        Ok(self.connect_as_it_is()?.query_one(sql, &[])?.get::<_, &str>(0) == "off")
+    }
+
+    fn is_closed_by_a_move(&self) -> Result<bool, Error> {
+        let client = &mut self.connect_as_it_is()?;
+        client.batch_execute("SET search_path = ''")?;
+        // A standby has its primary's notes.
+        Ok(!client.query_one("SELECT pg_is_in_recovery()", &[])?.get::<_, bool>(0)
+            && (follow::closing::closed_by(client)?.is_some()
+                || way_back::closing::is_closed(client)?))
     }
 
     pub fn connect(&self) -> Result<Client, Error> {

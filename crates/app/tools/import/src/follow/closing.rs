@@ -29,7 +29,7 @@ pub(super) fn take_charge(source: &mut Client, keeper: &mut Client) -> Result<()
 }
 
 /// The name of the import that has closed the source, if it is closed still.
-pub(super) fn closed_by(source: &mut Client) -> Result<Option<String>, Error> {
+pub(crate) fn closed_by(source: &mut Client) -> Result<Option<String>, Error> {
     if connection_limit(source)? == 0 { Note::Cutover.read(source) } else { Ok(None) }
 }
 

@@ -154,6 +154,7 @@ impl Import<'_> {
         let end = stream.keep_alive(self.progress.applied, || {
             let mut tables = self.schema.tables.clone();
             tables.retain(|&it| self.schema.creates(it));
+            self.source.expect_writes_as_asked()?;
             let end = closing::close(&mut self.reader, &self.progress.name, &tables, self.tell)?;
             self.check_source().map(|()| end)
         })?;

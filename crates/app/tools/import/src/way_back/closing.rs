@@ -86,6 +86,12 @@ fn end_sessions(tidepool: &mut Client, subscriber: &str) -> Result<(), Error> {
     Ok(())
 }
 
+/// By any return, be it finished or not.
+pub(crate) fn is_closed(tidepool: &mut Client) -> Result<bool, Error> {
+    let is_noted = Note::Admitted.read(tidepool)?.or(Note::Fence.read(tidepool)?).is_some();
+    Ok(is_noted && notes::is_read_only(tidepool)?)
+}
+
 pub(super) fn is_closed_for(tidepool: &mut impl GenericClient, slot: &str) -> Result<bool, Error> {
     let note = Note::Admitted.read(tidepool)?;
     Ok(note.is_some_and(|it| it.split(' ').next() == Some(slot)) && notes::is_read_only(tidepool)?)

@@ -4,7 +4,7 @@
 //! tidepool is opened again only by a run that holds the lock on PostgreSQL and still sees that subscription.
 
 mod bodies;
-mod closing;
+pub(crate) mod closing;
 mod coverage;
 mod policies;
 mod reprint;
