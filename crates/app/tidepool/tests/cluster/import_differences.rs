@@ -195,17 +195,48 @@ fn roles_keep_their_attributes_and_the_owner_its_schema() {
     assert_eq!(rows(&mut elsewhere.unwrap(), "SHOW TimeZone"), ["UTC"]);
 }
 
+/// Puts them behind one that admits the import.
+fn load_rules(it: &Move, rules: &str) {
+    let rules = format!("host all postgres all trust\n{rules}");
+    std::fs::write(&it.source("SHOW hba_file")[0], rules).unwrap();
+    let before = it.source("SELECT pg_conf_load_time()");
+    it.source("SELECT pg_reload_conf()");
+    eventually("it has reloaded", || it.source("SELECT pg_conf_load_time()") != before);
+}
+
+#[test]
+fn no_password_is_carried_on_rules_that_only_seem_to_admit_it() {
+    for (rules, edited_list, doubt) in [
+        (r#"host all "+staff" all md5"#, None, Some("in quotes")),
+        (r#"host other,"all" ann all md5"#, None, Some("in quotes")),
+        ("host all @people all md5", Some("ann"), Some("people has changed")),
+        (r#"host "postgres" +"staff",@people all md5 # not "all""#, None, None),
+    ] {
+        let it = Move::new("CREATE ROLE staff; CREATE USER ann PASSWORD 'secret' IN ROLE staff");
+        let list = it.source("SHOW hba_file")[0].replace("pg_hba.conf", "people");
+        std::fs::write(&list, "bob").unwrap();
+        load_rules(&it, rules);
+        if let Some(names) = edited_list {
+            // A file's times are in whole seconds.
+            it.source("SELECT pg_sleep(1.1)");
+            std::fs::write(&list, names).unwrap();
+        }
+        assert_eq!(it.source_as("ann:secret").is_some(), doubt.is_none(), "{rules}");
+        assert_names(&it.warnings(CUT_OVER), doubt.as_slice());
+        assert_eq!(it.target_as("ann").is_some(), doubt.is_none(), "{rules}");
+    }
+}
+
 #[test]
 fn a_role_that_the_source_keeps_out_gets_no_password() {
     let roles = ["clerk", "suspended", "by_ident", "elsewhere"];
     let it = Move::new(&roles.map(|it| format!("CREATE USER {it} PASSWORD 'secret';")).concat());
-    let rules = "host all postgres all trust
-        host all suspended all reject
+    let rules = "host all suspended all reject
         host all by_ident all ident
         host other elsewhere all scram-sha-256
         host postgres clerk,suspended all scram-sha-256
         host all all all reject";
-    std::fs::write(&it.source("SHOW hba_file")[0], rules).unwrap();
+    load_rules(&it, rules);
     it.warnings(CUT_OVER);
     assert_eq!(roles.map(|role| it.target_as(role).is_some()), [true, false, false, false]);
 }
@@ -225,7 +256,7 @@ fn a_password_is_carried_only_if_a_rule_that_is_reached_takes_it() {
         ("host all all all md5\nhost all all all no_such_method".into(), [false, false, false]),
     ] {
         let it = Move::new(setup);
-        std::fs::write(&it.source("SHOW hba_file")[0], &rules).unwrap();
+        load_rules(&it, &rules);
         let said = it.warnings(CUT_OVER);
         assert_eq!(roles.map(|role| it.target_as(role).is_some()), expected, "{rules}");
         assert_eq!(roles.map(|role| !said.contains(&format!("admit {role} on"))), expected, "{said}");

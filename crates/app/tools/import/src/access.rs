@@ -196,6 +196,9 @@ impl Access {
             catalog_of_roles(source)?
         );
         let hba = Hba::read(source)?;
+        if let Some(doubt) = &hba.doubt {
+            self.warn(format!("no password is carried, since the rules of the source's pg_hba.conf are in doubt: {doubt}"));
+        }
         self.differences.warnings.extend(warning_of_limits(source)?);
         for row in source.query(&sql, &[&self.own_roles])? {
             match strangers.iter().position(|name| *name == row.get::<_, &str>(0)) {

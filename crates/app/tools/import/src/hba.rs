@@ -8,8 +8,8 @@ use std::net::{IpAddr, Ipv4Addr};
 use ipnet::IpNet;
 use postgres::{Client, Row};
 
-use crate::Error;
 use crate::inventory::objects;
+use crate::{Error, hba_files};
 
 /// For each role, the rules for TCP that apply to it in this database, in their order.
 /// Unlike `pg_has_role`, a rule counts no superuser as a member of every group.
@@ -41,9 +41,12 @@ const LIMITING_RULES: &str = "
       AND (type <> 'host' OR address <> 'all' AND coalesce(netmask, '') NOT IN ('0.0.0.0', '::'))
     HAVING count(*) > 0";
 
-/// By each role's name.
-#[derive(Default)]
-pub(crate) struct Hba(BTreeMap<String, Vec<Rule>>);
+pub(crate) struct Hba {
+    /// By each role's name.
+    rules: BTreeMap<String, Vec<Rule>>,
+    /// Why the rules in force are not known. There are then none here.
+    pub doubt: Option<String>,
+}
 
 struct Rule {
     /// Whether it applies without TLS, and with it.
@@ -73,19 +76,17 @@ enum Demand {
 
 impl Hba {
     pub fn read(source: &mut Client) -> Result<Hba, Error> {
-        let mut hba = Hba::default();
-        // While the file has an error, the server goes by an earlier one.
-        let errors = "SELECT error FROM pg_hba_file_rules WHERE error IS NOT NULL";
-        if may_read(source)? && objects(source, errors)?.is_empty() {
+        let mut hba = Hba { rules: BTreeMap::new(), doubt: hba_files::doubt(source)? };
+        if hba.doubt.is_none() {
             for row in source.query(RULES_OF_ROLES, &[])? {
-                hba.0.entry(row.get(0)).or_default().push(Rule::of(&row));
+                hba.rules.entry(row.get(0)).or_default().push(Rule::of(&row));
             }
         }
         Ok(hba)
     }
 
     pub fn admits_password_of(&self, role: &str) -> bool {
-        let all = self.0.get(role).map_or(&[][..], Vec::as_slice);
+        let all = self.rules.get(role).map_or(&[][..], Vec::as_slice);
         let reached = all.iter().enumerate().filter(|(at, it)| it.is_reached_past(&all[..*at]));
         let rules = Vec::from_iter(reached.map(|(_, rule)| rule));
         // Under `trust` no password is ever tried, so that says nothing for one that another rule keeps out.

@@ -21,6 +21,7 @@ mod fence;
 mod fingerprint;
 mod follow;
 mod hba;
+mod hba_files;
 mod interruption;
 mod inventory;
 mod locale;
@@ -112,6 +113,7 @@ pub enum News<'a> {
 /// Returns `None` after a dry run.
 pub fn import(options: &Options, tell: &dyn Fn(News<'_>)) -> Result<Option<Comparison>, Error> {
     let source = Address::of_source(&options.source)?;
+    source.expect_writes_as_asked()?;
     let target = Address::of_target(&options.to)?;
 
     // The snapshot lasts as long as this transaction.

@@ -188,7 +188,8 @@ fn of_logins(postgres: &mut Client, tidepool: &mut Client) -> Result<Vec<Right>,
         let (Some(password), Some((new_password, new_expiry))) = (password, ours.get(&role)) else {
             continue;
         };
-        let was_carried = password.starts_with("SCRAM-") && hba.admits_password_of(&role);
+        let is_admitted = hba.doubt.is_some() || hba.admits_password_of(&role);
+        let was_carried = password.starts_with("SCRAM-") && is_admitted;
         if new_password.as_ref().map_or(was_carried, |it| *it != password) {
             old.push((role, "another password".to_owned()));
         } else if *new_expiry < expiry {
