@@ -4,7 +4,8 @@ use std::path::Path;
 
 /// Each file that may skip something, how often, and why that loses nothing. For a field that only the
 /// stored form lacks, see `stored_form`.
-const HARMLESS: [(&str, usize, &str); 10] = [
+const HARMLESS: [(&str, usize, &str); 11] = [
+    ("catalog/src/feed/recording.rs", 1, "names, and a table that needs them gets no workers"),
     (
         "catalog/src/object.rs",
         3,
