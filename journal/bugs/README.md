@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
+Of 1051: 1022 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -28,6 +28,7 @@ Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
 | Kind | Bug | Outcome |
 |---|---|---|
 | loss | [A store that restarted during a rotation let its data key be overwritten](restart-let-a-rotation-destroy-the-data-key.md) | fixed |
+| loss | [A rotation destroyed the key of the backups](rotation-destroyed-the-backups-key.md) | fixed |
 | security | [The audit trail logged a password that was not called one](audit-logged-unnamed-passwords.md) | fixed |
 | security | [The audit trail logged a password that a block passed to a routine](audit-logs-a-password-that-a-block-passes-on.md) | fixed |
 | security | [The audit trail logged passwords](audit-logs-passwords.md) | fixed |
@@ -64,6 +65,7 @@ Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
 | promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |
 | promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
+| promise | [A login never asked a directory that had stalled for others](login-dropped-a-directory-that-had-stalled.md) | fixed |
 | promise | [The login throttle stayed on, and a superuser waited behind a storm](login-throttle-stays-on.md) | fixed |
 | promise | [A byte order mark made another secret, and PSS had no channel binding](ordinary-secrets-and-certificates-misread.md) | fixed |
 | promise | [A statement could not be prepared by a role that may not run it](prepare-needed-the-rights-of-its-execution.md) | fixed |
@@ -537,6 +539,7 @@ Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
 | loss | [An import copied no rows of a table with an odd name or no columns](import-passes-over-tables.md) | fixed |
 | loss | [An import lost rows with long values, or kept an old value](import-reads-long-values-too-early.md) | fixed |
 | loss | [An import went on over a gap in the source's changes](import-resumes-over-a-gap.md) | fixed |
+| loss | [An import took a former primary for the one that takes writes](import-took-a-former-primary.md) | fixed |
 | loss | [A small INSERT into many partitions ended a slot](insert-into-many-partitions-ends-a-slot.md) | fixed |
 | loss | [A large write was not sent if its own transaction had published the table](large-write-after-publishing-is-lost.md) | fixed |
 | loss | [Whether rows that were loaded before their table was published were sent depended on their number](load-before-publishing-is-lost.md) | fixed |
@@ -570,6 +573,7 @@ Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
 | security | [An import overwrote a role that another database used](import-takes-over-a-role.md) | fixed |
 | security | [An import ran what a role had written into its records](import-trusted-its-records.md) | fixed |
+| security | [An import trusted rules for logins that were not in force](import-trusted-rules-that-were-not-in-force.md) | fixed |
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
 | security | [An owner's stand-in escaped that owner's row policies](stand-in-escaped-row-policies.md) | fixed |
 | security | [The tools ran a role's function in place of the system's](tools-trust-search-path.md) | fixed |
@@ -752,6 +756,12 @@ Of 1046: 1017 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [To set an element of a column counted as reading it](setting-an-element-counted-as-reading.md) | fixed |
 | wrong | [A few things are allowed that PostgreSQL denies, and give nothing away](small-leniencies-in-rights.md) | no bug |
 | promise | [The log missed some CREATE TABLE AS, and denials that a function caught](audit-log-missed-statements.md) | fixed |
+
+## recovery
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| stop | [A slot kept a dropped table's quarantine, and commits stopped](slot-kept-a-dropped-tables-quarantine.md) | fixed |
 
 ## schema-changes
 
