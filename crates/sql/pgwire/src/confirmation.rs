@@ -99,6 +99,7 @@ impl Confirmation {
         } else if self.rests_on_commit.get() && !self.is_answered.get()
             || !is_sign_of_life && all(|it| is_harmless(it) || finds_nothing(it))
             || planted!(proof_from_before_the_wait)
+            || planted!(sql_follower_tells_of_unknown) && is_in_doubt(output)
         {
             self.unconfirmed_input.get().map(Proof::Input)
         } else {
@@ -133,14 +134,17 @@ impl Confirmation {
 
 /// What ends a connection in place of `output`, which could not be confirmed.
 pub fn withdrawal(output: &[u8], cause: EngineError) -> SqlError {
-    let unknown = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
-    let is_in_doubt = messages(output).any(|it| state_of(it) == Some(unknown.as_str().as_bytes()));
     let mut error = SqlError::from(match cause {
-        EngineError::NotServing(why) if is_in_doubt => EngineError::OutcomeUnknown(why),
+        EngineError::NotServing(why) if is_in_doubt(output) => EngineError::OutcomeUnknown(why),
         _ => cause,
     });
     error.engine = Some(EngineError::Terminated);
     error
+}
+
+fn is_in_doubt(output: &[u8]) -> bool {
+    let unknown = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+    messages(output).any(|it| state_of(it) == Some(unknown.as_str().as_bytes()))
 }
 
 type Message<'a> = (u8, &'a [u8]);
