@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1051: 1022 fixed, 9 refused, 7 left, 13 no bug.
+Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
 
 ## SQL
 
@@ -709,6 +709,7 @@ Of 1051: 1022 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`up` lost the running build's program](up-loses-the-running-program.md) | fixed |
 | promise | [`tidepool check` said that 204 sound stores did not answer](check-calls-all-stores-at-once.md) | fixed |
 | promise | [A rotation of the secret made `tidepool check` report pages that can't be read](check-during-a-rotation.md) | fixed |
+| promise | [A balancer's check got no answer if it came just as a node changed programs](check-was-accepted-as-the-program-changed.md) | fixed |
 | promise | [A rollout passed over a store that was silent when it began](rollout-passed-over-a-store-that-was-back.md) | fixed |
 
 ## plans
@@ -785,6 +786,12 @@ Of 1051: 1022 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [The wrong statements waited for a table or a partition](locks-of-parents-and-partitions.md) | fixed |
 | promise | [An upsert under an older snapshot got 40001 after REINDEX](upsert-fails-after-reindex.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
+
+## security
+
+| Kind | Bug | Outcome |
+|---|---|---|
+| stop | [A root with a constraint on directory names admitted no client](constrained-root-shut-its-clients-out.md) | fixed |
 
 ## sequences
 

@@ -13,12 +13,15 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -59,13 +62,30 @@ pub(crate) trait Monitored: Send + Sync + 'static {
     fn export(&self, metrics: &mut Exposition);
 }
 
+/// How long callers that were accepted may hold up the next program.
+const LAST_CALL_PATIENCE: Duration = Duration::from_millis(500);
+
+/// It serves on if this is dropped.
+pub(crate) struct Server {
+    stop: oneshot::Sender<()>,
+    has_stopped: oneshot::Receiver<()>,
+}
+
+impl Server {
+    /// Answers the callers that it has accepted. Later ones stay in the socket's queue, for the next program.
+    pub async fn finish(self) {
+        _ = self.stop.send(());
+        _ = self.has_stopped.await;
+    }
+}
+
 /// Anyone may call, so callers get a thread of their own, and only so much of it.
 pub(crate) fn start(
     listener: TcpListener,
     process: Arc<dyn Monitored>,
     console: Router,
     mut tls: ServerConfig,
-) -> io::Result<()> {
+) -> io::Result<Server> {
     tls.alpn_protocols = vec![b"http/1.1".to_vec()];
     let tls = TlsAcceptor::from(Arc::new(tls));
     let routes = Router::new().route("/ready", get(ready)).route("/metrics", get(metrics));
@@ -77,14 +97,29 @@ pub(crate) fn start(
         TcpListener::from_std(listener.into_std()?)?
     };
     let thread = std::thread::Builder::new().name("http".to_owned());
-    thread.spawn(move || runtime.block_on(serve(listener, routes, tls))).map(drop)
+    let ((stop, must_stop), (stopped, has_stopped)) = (oneshot::channel(), oneshot::channel());
+    thread.spawn(move || {
+        runtime.block_on(serve(listener, routes, tls, must_stop));
+        _ = stopped.send(());
+    })?;
+    Ok(Server { stop, has_stopped })
 }
 
-async fn serve(listener: TcpListener, routes: Router, tls: TlsAcceptor) {
+async fn serve(
+    listener: TcpListener,
+    routes: Router,
+    tls: TlsAcceptor,
+    must_stop: oneshot::Receiver<()>,
+) {
+    let mut must_stop = must_stop.fuse();
     let mut connections = VecDeque::<JoinHandle<_>>::new();
     let room = tidepool_net::room_for_strangers(MAX_CONNECTIONS);
     loop {
-        let Ok((stream, address)) = listener.accept().await else {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Ok(()) = &mut must_stop => break,
+        };
+        let Ok((stream, address)) = accepted else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
@@ -96,6 +131,7 @@ async fn serve(listener: TcpListener, routes: Router, tls: TlsAcceptor) {
         let connection = answer(stream, address, routes.clone(), tls.clone());
         connections.push_back(tokio::spawn(timeout(PATIENCE, connection)));
     }
+    _ = timeout(LAST_CALL_PATIENCE, join_all(connections)).await;
 }
 
 async fn answer(

@@ -185,10 +185,10 @@ impl Ascent<'_> {
             return Err(Error::PathLenConstraintViolated);
         }
         // webpki has held the path only to the name constraints of its own anchor.
-        let name_constraints = authority.anchor.name_constraints.clone();
-        if below.is_empty() || name_constraints.is_none() {
+        if below.is_empty() || authority.anchor.name_constraints.is_none() {
             return Ok(());
         }
+        let name_constraints = authority.fields.constraints_of_hosts()?.map(Into::into);
         let anchors = [TrustAnchor { name_constraints, ..self.path.anchor().clone() }];
         let between = Vec::from_iter(self.path.intermediate_certificates().map(|it| it.der()));
         let (algorithms, usage) = (self.authorities.algorithms.all, self.peer.usage());

@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use webpki::Error;
-use x509_cert::der::Decode;
 use x509_cert::der::oid::AssociatedOid;
-use x509_cert::ext::pkix::{AuthorityKeyIdentifier, BasicConstraints, SubjectKeyIdentifier};
+use x509_cert::der::{Decode, Encode};
+use x509_cert::ext::pkix::name::GeneralName::{DnsName, IpAddress};
+use x509_cert::ext::pkix::{
+    AuthorityKeyIdentifier, BasicConstraints, NameConstraints, SubjectKeyIdentifier,
+};
 use x509_cert::time::Time;
 
 /// Equal where OpenSSL finds names equal: whatever their types of string, their case and their spacing.
@@ -143,6 +146,18 @@ impl Certificate {
             key: bits(key.next()?)?,
             extensions: extensions.to_vec(),
         })
+    }
+
+    /// Its constraints of DNS names and addresses, as an anchor has them. webpki takes any other kind for a violation.
+    pub(crate) fn constraints_of_hosts(&self) -> Result<Option<Vec<u8>>, Error> {
+        let Some(mut all) = self.extension::<NameConstraints>()? else { return Ok(None) };
+        for subtrees in [&mut all.permitted_subtrees, &mut all.excluded_subtrees] {
+            if let Some(subtrees) = subtrees {
+                subtrees.retain(|it| matches!(it.base, DnsName(_) | IpAddress(_)));
+            }
+            subtrees.take_if(|it| it.is_empty());
+        }
+        Ok(Some(contents(&all.to_der().map_err(|_| Error::BadDer)?).to_vec()))
     }
 
     pub fn extension<'a, T: Decode<'a> + AssociatedOid>(&'a self) -> Result<Option<T>, Error> {

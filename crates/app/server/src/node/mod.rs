@@ -144,7 +144,7 @@ pub fn run_node(
         }
 
         tokio::spawn(node.clone().log_obstacles());
-        http::start(http, node.clone(), console, node.clients.tls()?)?;
+        let http = http::start(http, node.clone(), console, node.clients.tls()?)?;
         door::start(node.clone(), sql, inboxes)?;
         tokio::spawn(node.clone().accept_calls(peers, doors, links));
         tokio::spawn(node.clients.clone().keep_time());
@@ -161,6 +161,7 @@ pub fn run_node(
                 node.make_way().await;
                 node.quit().await;
                 watcher.dismiss().await;
+                http.finish().await;
                 // A signal that has come meanwhile would be lost with this program.
                 let is_stopped = signals.next().now_or_never().is_some();
                 let is_cleared = node.is_cleared();

@@ -235,7 +235,12 @@ fn an_authority_in_the_file_may_stray_from_the_usual_profile() {
 #[test]
 fn a_roots_name_constraints_bind_the_clients_of_an_authority_below_it() {
     let root = &party("root", 1, None, |it| {
-        let excluded_subtrees = vec![GeneralSubtree::DnsName("other.test".into())];
+        let mut others = rcgen::DistinguishedName::new();
+        others.push(rcgen::DnType::OrganizationName, "others");
+        let excluded_subtrees = vec![
+            GeneralSubtree::DnsName("other.test".into()),
+            GeneralSubtree::DirectoryName(others),
+        ];
         it.name_constraints =
             Some(NameConstraints { permitted_subtrees: vec![], excluded_subtrees });
     });
