@@ -62,6 +62,7 @@ Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
 | security | [A view told its row's partition](view-tells-its-rows-partition.md) | fixed |
 | security | [Five ways to use a watched table left no proper record](ways-round-the-audit-trail.md) | fixed |
 | wrong | [A node that was cut off turned down a right password](login-was-judged-without-a-lease.md) | fixed |
+| stop | [A root with a constraint on directory names admitted no client](constrained-root-shut-its-clients-out.md) | fixed |
 | stop | [An import filled a materialized view with the rights of an inner view's owner](materialized-view-filled-as-another-role.md) | fixed |
 | promise | [A cancel request over TLS was reported as failed](cancel-over-tls-was-reported-as-failed.md) | fixed |
 | promise | [A RESET that is never allowed ended the connection](forbidden-reset-ends-the-connection.md) | fixed |
@@ -787,12 +788,6 @@ Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [An upsert under an older snapshot got 40001 after REINDEX](upsert-fails-after-reindex.md) | fixed |
 | promise | [A new view kept the old name of an index that was renamed meanwhile](view-keeps-an-indexs-old-name.md) | fixed |
 
-## security
-
-| Kind | Bug | Outcome |
-|---|---|---|
-| stop | [A root with a constraint on directory names admitted no client](constrained-root-shut-its-clients-out.md) | fixed |
-
 ## sequences
 
 | Kind | Bug | Outcome |
@@ -822,6 +817,7 @@ Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
 | wrong | [EXECUTE's statement saw what its arguments wrote](execute-sees-writes-of-its-arguments.md) | fixed |
 | wrong | [A statement whose snapshot had expired was told that its row had moved to another key](expired-snapshot-sees-a-move.md) | fixed |
 | wrong | [A new foreign key to a partitioned table could be left with orphans](foreign-key-to-a-partitioned-table.md) | fixed |
+| wrong | [A node that woke from a freeze reported an old row in a routine's error](frozen-node-raised-an-old-row.md) | fixed |
 | wrong | [The simulator's ideal stack let a commit pass with an outdated schema](ideal-stack-miscounted-schema-versions.md) | no bug |
 | wrong | [FOR KEY SHARE returned a row that was older than its snapshot](key-share-reads-before-its-snapshot.md) | fixed |
 | wrong | [FOR KEY SHARE under REPEATABLE READ returned a row that had been replaced](key-share-returned-a-replaced-row.md) | fixed |
@@ -1190,9 +1186,3 @@ Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
 | promise | [No timeout ended a commit's wait for a slow log](timeout-does-not-end-a-commit.md) | fixed |
 | promise | [Notifications piled up for the youngest node after it had gone](youngest-node-never-given-up.md) | fixed |
 | promise | [After an outage, two copies could share a zone for good](zone-does-not-get-its-share-back.md) | fixed |
-
-## transactions
-
-| Kind | Bug | Outcome |
-|---|---|---|
-| wrong | [A node that woke from a freeze reported an old row in a routine's error](frozen-node-raised-an-old-row.md) | fixed |

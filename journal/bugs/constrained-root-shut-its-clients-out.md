@@ -1,6 +1,6 @@
 # A root with a constraint on directory names admitted no client
 
-Area: security. Kind: stop. Outcome: fixed.
+Area: access. Kind: stop. Outcome: fixed.
 
 A tester found it in the fix that checks every link of a chain. Release 0.6 admitted those clients.
 

@@ -1,6 +1,6 @@
 # A node that woke from a freeze reported an old row in a routine's error
 
-Area: transactions. Kind: wrong. Outcome: fixed.
+Area: snapshots. Kind: wrong. Outcome: fixed.
 
 A tester found it in the fix for frozen machines. A routine waited for a row, and raised 40001 with the row's values in its message.
 
