@@ -2,9 +2,19 @@
 PostgreSQL.
 """
 
-from _chain_of_trust import moment
+from _chain_of_trust import CONFIG, moment
 
 DAY = 86400
+SETTINGS = (
+    CONFIG.replace("policy = any", "policy = any\ncrl_extensions = list")
+    + """[list]
+authorityKeyIdentifier = keyid
+[policies]
+basicConstraints = critical,CA:true
+keyUsage = keyCertSign,cRLSign
+certificatePolicies = critical,1.2.3.4
+"""
+)
 
 
 def sign(office, name, out, by, kind="authority", seconds=DAY, signing=""):

@@ -2,14 +2,13 @@
 
 import os
 
-import _offices
 from _chain_of_trust import KEY
-from _offices import sign
+from _offices import SETTINGS, sign
 
 CA, LEAF = "basicConstraints=critical,CA:true\nkeyUsage=keyCertSign,cRLSign\n", "basicConstraints=CA:false\n"
 
 
-BASE = _offices.SETTINGS.replace(
+BASE = SETTINGS.replace(
     "commonName = supplied", "organizationName = optional\ncommonName = supplied\nemailAddress = optional"
 )
 
