@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
+Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -704,6 +704,7 @@ Of 1053: 1024 fixed, 9 refused, 7 left, 13 no bug.
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [A drain stalled PgBouncer behind HAProxy](drain-stalls-pgbouncer.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
+| stop | [After an upgrade, a restart made the nodes run release 0.6, and the cluster stayed down](restart-ran-the-earlier-build.md) | left |
 | stop | [Behind HAProxy, a rollout dropped connections that should wait](rollout-drops-waiting-connections.md) | fixed |
 | stop | [A rollout stopped all nodes, though none could start again](rollout-stopped-nodes-that-could-not-start.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
