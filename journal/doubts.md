@@ -63,3 +63,15 @@ At `3f920aef`, `simulator --seed 16 --stack full --turns` failed for liveness in
 |---|---|
 | A successor with a bad disk does not serve while a holder of that slice has one too | Two such stores would wait for each other for good if the former holder stays dead. Today they serve, and rightly |
 | A trial is not reopened if the former holder and both peers have told this process of the map before | It looks sound, since an heir needs the former holder to know of its seat, and a boot needs the peers. But it weakens a check against silent loss, and needs the model `inheritance` first |
+
+## Leads from the testers of 0.7
+
+Each was read in the code, or seen once. None has a script.
+
+- `resume_taker` does not admit a taker again after its wait, so it may pass a committed insert that is not yet installed.
+- A deferred increment's COMMIT got "definitions have changed" beside a slot and temporary tables, with no other DDL. A campaign of switchovers got it once under `lazy`.
+- Once every node's log is full in a quarantine, DROP hangs until a node restarts. `pg_stats` of sound tables gives XX001 there.
+- A paired backup on a bare mount point exited and suggested `--unpair`. Pairing first as root left segments that the service could not read.
+- A discarded batch that was read ahead may drop idle ticks (`was_spool_idle`). The feed still takes 2,048 epochs for a loss.
+- A portal that was bound before NOSUPERUSER still ran `set_config`. A revocation list that is not valid yet vouches, and a root whose `keyUsage` is padded is refused.
+- `tidepool up` during a rollout asked for another port for a node that was running.
