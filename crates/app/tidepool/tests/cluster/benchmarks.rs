@@ -110,3 +110,18 @@ fn the_books_are_right_however_clients_give_up() {
         }
     }
 }
+
+#[test]
+fn neighbours_of_every_style_pass_their_audits_on_both_servers() {
+    let ports = Ports::reserve();
+    let mut run = Command::new(repository("benchmarks/neighbours"));
+    run.args(["--on", &format!("ours={TIDEPOOL}"), "--on", "postgres", "--shape", "2x1"]);
+    run.args(["--port", &ports.first.to_string(), "--round-trip-us", "0", "--clients", "8"]);
+    run.args(["--warmup", "0", "--seconds", "0.3", "--gently"]).args([
+        "pipeline+literals+caught-overdrafts/simple+comment-first+rare-second-id",
+        "function+missing-numbers/procedure+caught-duplicates-last/do+failing-guard/with+two-hot",
+        "lazy+comment-last+repeated-keys/deferred+rollbacks/lazy-call+default-clock",
+    ]);
+    let report = succeed(&mut run);
+    assert!(report.contains("Every audit passed."), "{report}");
+}
