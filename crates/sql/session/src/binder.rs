@@ -238,7 +238,7 @@ impl Binder {
                     Expression::procedure_call(call, environment, types, variables)?;
                 let outputs = procedure.outputs().map(|it| column(&it.name, it.data_type.clone()));
                 let columns = Some(outputs.collect::<Columns>()).filter(|all| !all.is_empty());
-                (Action::Call(procedure, arguments), parameters.into(), columns)
+                (Action::Call(procedure, arguments.into()), parameters.into(), columns)
             }
             Some(NodeEnum::DeclareCursorStmt(declare)) => {
                 let query = self.bind_statement(
@@ -294,18 +294,26 @@ impl Binder {
             last_entry,
             weight_bytes: OnceCell::new(),
             suits_literals: OnceCell::new(),
+            wording: None,
         })
     }
 
     /// Binds a statement again after DDL, keeping the types that its client has been told, and the
-    /// values of its literals.
+    /// values of its literals. No template stands for it any more.
     pub async fn prepare_again(&self, stale: &Prepared, context: &Context) -> Result<Rc<Prepared>> {
         let catalog = self.catalog.current().await?;
         let types: Vec<_> = stale.parameters.iter().map(|old| catalog.renewed(old)).collect();
-        let cached = self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
-        let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
-        let statement = cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()));
-        let is_altered = stale.definitions.as_ref().is_some_and(|it| !it.are_unchanged(&catalog));
+        let statement = match &stale.wording {
+            Some(wording) => self.statement(&wording.text, &Interrupt::default()).await?,
+            None => {
+                let cached =
+                    self.thread.statements.borrow_mut().get(&stale.parsed.source).flatten();
+                let cached = cached.filter(|cached| Rc::ptr_eq(&cached.parsed, &stale.parsed));
+                cached.unwrap_or_else(|| Statement::new(stale.parsed.clone()))
+            }
+        };
+        let definitions = stale.shared().definitions.as_ref();
+        let is_altered = definitions.is_some_and(|it| !it.are_unchanged(&catalog));
         let reading = match &stale.reading {
             Some(first) if is_altered => first.renewed(context),
             Some(first) => Reading::clone(first),

@@ -48,6 +48,7 @@ mod standby;
 mod statement;
 mod statistics;
 mod subtransaction;
+mod templates;
 mod two_phase;
 mod upgrade;
 mod utility;

@@ -1,4 +1,4 @@
-//! Lifts the literals out of a simple query, so that similar queries share a plan.
+//! Makes a statement's template: its text without its literals and comments.
 //!
 //! `UPDATE t SET n = n + 5 WHERE id = 7` becomes `UPDATE t SET n = n + $1 WHERE id = $2`. Each
 //! parameter gets the type that its literal has, so the two bind alike. Where a parameter is not
@@ -8,7 +8,7 @@
 //! HAVING, and a comparison in ORDER BY, do give up their literals if there is no earlier one for them to match.
 //!
 //! Comments are left out, since tracers put a new id into each. This is no full lexer: it gives up at
-//! dollar signs and at strings with a prefix.
+//! dollar quotes and at strings with a prefix.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -16,6 +16,17 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 const MAX_LITERALS: usize = 100;
+
+/// What is done with a statement's literals and parameters.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Lifting {
+    /// Both stay.
+    Nothing,
+    /// It may have no parameters of its own.
+    Literals,
+    /// Its literals are numbered after its own parameters, of which there are at least so many.
+    LiteralsAfter(usize),
+}
 
 /// Literals that must stay as they are written.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,6 +102,7 @@ const SIZED_TYPES: &[&str] = &[
 #[derive(Default)]
 struct Clauses<'text> {
     depth: usize,
+    highest_parameter: usize,
     last_word: &'text str,
     keeps_next: bool,
     /// Whether any literal so far has stayed.
@@ -178,6 +190,12 @@ impl<'text> Clauses<'text> {
         }
     }
 
+    fn note_parameter(&mut self, number: u16) {
+        self.note_sign(b'$');
+        self.keeps_next = false;
+        self.highest_parameter = self.highest_parameter.max(number.into());
+    }
+
     /// `rest` is the text after it.
     fn lifts_literal(&mut self, rest: &str) -> bool {
         // An ORDER BY without literals matches the same expressions either way.
@@ -209,27 +227,36 @@ pub(crate) fn unquote(inside: &str) -> Cow<'_, str> {
 
 /// Reads the statement that starts at `start`, and returns where it ends: at its semicolon, or at
 /// the end of the text. `None` if it holds anything that this lexer doesn't know.
+///
+/// If literals are lifted, `lifting` is left with the number of parameters before them.
 pub(crate) fn lift(
     text: &str,
     start: usize,
+    lifting: &mut Lifting,
     template: &mut String,
     literals: &mut Literals,
 ) -> Option<usize> {
     let mut clauses = Clauses::keeping(0);
-    let end = lift_by(&mut clauses, text, start, template, literals)?;
-    if clauses.matched_lists == 0 || literals.is_empty() {
+    let end = lift_by(&mut clauses, text, start, *lifting, template, literals)?;
+    let mut has_clashed = false;
+    if let Lifting::LiteralsAfter(own) = lifting {
+        has_clashed = clauses.highest_parameter > *own;
+        *own = clauses.highest_parameter.max(*own);
+    }
+    if clauses.matched_lists == 0 && !has_clashed || literals.is_empty() {
         return Some(end);
     }
     template.clear();
     literals.clear();
     let mut clauses = Clauses::keeping(clauses.matched_lists);
-    lift_by(&mut clauses, text, start, template, literals)
+    lift_by(&mut clauses, text, start, *lifting, template, literals)
 }
 
 fn lift_by<'text>(
     clauses: &mut Clauses<'text>,
     text: &'text str,
     start: usize,
+    lifting: Lifting,
     template: &mut String,
     literals: &mut Literals,
 ) -> Option<usize> {
@@ -239,6 +266,11 @@ fn lift_by<'text>(
     };
     let is_after_dot = |at: usize| text[..at].trim_ascii_end().ends_with('.');
     let (mut at, mut copied) = (start, start);
+    let (own_parameters, most_literals) = match lifting {
+        Lifting::Nothing => (0, 0),
+        Lifting::Literals => (0, MAX_LITERALS),
+        Lifting::LiteralsAfter(own) => (own, MAX_LITERALS),
+    };
     while let Some(&byte) = bytes.get(at) {
         let (literal, end) = match (byte, bytes.get(at + 1)) {
             (b' ', _) => {
@@ -246,6 +278,11 @@ fn lift_by<'text>(
                 continue;
             }
             (b';', _) => break,
+            (b'$', Some(b'1'..=b'9')) if lifting != Lifting::Literals => {
+                let end = skip(at + 1, is_in_word);
+                clauses.note_parameter(text[at + 1..end].parse().ok()?);
+                (None, end)
+            }
             (b'$' | b'\\', _) | (b'&', Some(b'\'' | b'"')) | (b'.', Some(b'0'..=b'9')) => {
                 return None;
             }
@@ -256,6 +293,13 @@ fn lift_by<'text>(
                 (None, copied)
             }
             (b'"', _) => (None, closing_quote(bytes, at)? + 1),
+            // Without the comment, it might continue the string before that.
+            (b'\'', _)
+                if text[copied..at].trim_ascii().is_empty()
+                    && template.trim_ascii_end().ends_with('\'') =>
+            {
+                return None;
+            }
             (b'\'', _) => {
                 let close = closing_quote(bytes, at)?;
                 (Some(Literal::String(at + 1..close)), close + 1)
@@ -293,8 +337,8 @@ fn lift_by<'text>(
             }
         };
         let is_literal = byte == b'\'' || byte.is_ascii_digit();
-        if let Some(literal) =
-            literal.filter(|_| clauses.lifts_literal(&text[end..]) && literals.len() < MAX_LITERALS)
+        if let Some(literal) = literal
+            .filter(|_| clauses.lifts_literal(&text[end..]) && literals.len() < most_literals)
         {
             let next = bytes.get(skip(end, u8::is_ascii_whitespace));
             if !matches!(next, Some(b'[' | b'.')) && !bytes.get(end).is_some_and(is_in_word) {
@@ -302,7 +346,7 @@ fn lift_by<'text>(
                 template.extend([
                     &text[copied..at],
                     "$",
-                    itoa::Buffer::new().format(literals.len()),
+                    itoa::Buffer::new().format(own_parameters + literals.len()),
                 ]);
                 copied = end;
             }
@@ -310,23 +354,20 @@ fn lift_by<'text>(
         clauses.has_kept |= is_literal && copied < end;
         at = end;
     }
-    // With nothing lifted, the template is run for what it is, and errors must point into it.
-    if literals.is_empty() {
-        template.clear();
-        copied = start;
-    }
     template.push_str(&text[copied..at]);
     Some(at)
 }
 
 /// The text from its first word on.
 pub(crate) fn after_comments(mut text: &str) -> &str {
-    while (text.starts_with("--") || text.starts_with("/*"))
-        && let Some(end) = end_of_comment(text, 0)
-    {
-        text = text[end..].trim_ascii_start();
+    loop {
+        text = text.trim_start_matches(|it: char| it.is_ascii_whitespace() || it == ';');
+        let is_comment = text.starts_with("--") || text.starts_with("/*");
+        match is_comment.then(|| end_of_comment(text, 0)).flatten() {
+            Some(end) => text = &text[end..],
+            None => return text,
+        }
     }
-    text
 }
 
 /// `None` if it has no end, or holds another.
@@ -373,9 +414,29 @@ fn is_in_word(byte: &u8) -> bool {
 mod tests {
     use super::*;
 
-    fn template_of(text: &str) -> Option<String> {
+    fn template_by(mut lifting: Lifting, text: &str) -> Option<String> {
         let mut template = String::new();
-        lift(text, 0, &mut template, &mut Literals::new()).map(|_| template)
+        lift(text, 0, &mut lifting, &mut template, &mut Literals::new()).map(|_| template)
+    }
+
+    fn template_of(text: &str) -> Option<String> {
+        template_by(Lifting::Literals, text)
+    }
+
+    #[test]
+    fn literals_are_numbered_after_a_statements_own_parameters() {
+        let text = "SELECT 5, $2, '$9', $1 /* $8 */";
+        for (lifting, template) in [
+            (Lifting::LiteralsAfter(0), Some("SELECT $3, $2, $4, $1  ")),
+            (Lifting::LiteralsAfter(3), Some("SELECT $4, $2, $5, $1  ")),
+            (Lifting::Nothing, Some("SELECT 5, $2, '$9', $1  ")),
+            (Lifting::Literals, None),
+        ] {
+            assert_eq!(template_by(lifting, text).as_deref(), template);
+        }
+        for text in ["SELECT $1a", "SELECT $99999", "SELECT 'a' /* b */\n'c'"] {
+            assert_eq!(template_by(Lifting::Nothing, text), None, "{text}");
+        }
     }
 
     #[test]
@@ -385,6 +446,7 @@ mod tests {
             ("INSERT INTO \"a 1\" VALUES ('it''s;', 1.50)", "INSERT INTO \"a 1\" VALUES ($1, $2)"),
             ("INSERT INTO \"a/b\" VALUES ('5%', 'a/b::c')", "INSERT INTO \"a/b\" VALUES ($1, $2)"),
             ("SELECT 'a'::uuid, 7 % 2::numeric(9, 2)", "SELECT $1::uuid, $2 % $3::numeric(9, 2)"),
+            ("COMMIT /* now */", "COMMIT  "),
             ("/* id=7; */SELECT 1 -- it's\n+ 2", " SELECT $1  \n+ $2"),
             ("SELECT DISTINCT ON (1) 2 FROM t WHERE 3", "SELECT DISTINCT ON (1) 2 FROM t WHERE $1"),
             (
@@ -428,7 +490,6 @@ mod tests {
             "SELECT a GROUP BY ROLLUP (a, a + 2) HAVING a + 2 > 3",
             "SELECT a + 2 AS b GROUP BY ROLLUP (a, b) HAVING a + 2 > 3",
             "SELECT random() >= 0.5 FROM t ORDER BY random() >= 0.5",
-            "COMMIT /* now */",
             "SELECT -2147483648, -9223372036854775808",
         ] {
             assert_eq!(template_of(text).as_deref(), Some(text));

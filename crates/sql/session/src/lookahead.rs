@@ -10,6 +10,7 @@ use pg_query::protobuf::TransactionStmtKind;
 
 use crate::Session;
 use crate::block::Phase;
+use crate::literals::after_comments;
 use crate::statement::Parsed;
 
 /// What the input has straight after a statement.
@@ -37,6 +38,12 @@ impl Parsed {
     }
 }
 
+/// Its first word after any comments, and the rest.
+fn first_word(text: &str) -> (&str, &str) {
+    let text = after_comments(text);
+    text.split_at(text.bytes().take_while(u8::is_ascii_alphabetic).count())
+}
+
 impl Session {
     /// Comes before each statement. `look` is called only if the answer may matter.
     #[inline]
@@ -50,7 +57,8 @@ impl Session {
                     self.statements.get(name).is_ok_and(|it| it.parsed.is_commit())
                 }
                 Following::Text(text) => {
-                    text.trim_end_matches([';', ' ']).eq_ignore_ascii_case("commit")
+                    let (word, rest) = first_word(text);
+                    word.eq_ignore_ascii_case("commit") && after_comments(rest).is_empty()
                 }
             };
     }
@@ -74,10 +82,11 @@ impl Session {
                 _ => None,
             },
             Following::Text(text) => {
-                let text = text.trim_end_matches([';', ' ']);
-                let first = text.split(' ').next()?;
+                let (first, rest) = first_word(text);
                 let (_, control) = WORDS.iter().find(|it| it.0.eq_ignore_ascii_case(first))?;
-                (!text.contains(';')).then_some(*control)
+                rest.find(';')
+                    .is_none_or(|end| after_comments(&rest[end..]).is_empty())
+                    .then_some(*control)
             }
         }
     }

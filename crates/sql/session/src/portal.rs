@@ -11,20 +11,78 @@ use tidepool_types::{Context, Oid, Result, Type, Value, bail};
 
 use crate::block::Phase;
 use crate::cursor::{Cursor, Movement};
+use crate::literals::Lifting;
 use crate::portals::{Origin, Portal, State, no_portal};
 use crate::rows::{Caller, Scroll, Sink};
-use crate::statement::in_characters;
+use crate::statement::{Statement, in_characters};
 use crate::{Columns, Formats, Outcome, Prepared, Session, Tag};
 
 impl Session {
     pub async fn parse(&mut self, name: &str, text: &str, oids: &[Oid]) -> Result<()> {
         self.refuse_test(|| text)?;
         self.statements.unnamed.take_if(|_| name.is_empty());
+        let known = self.thread.statements.borrow_mut().get(text).flatten();
+        let prepared = match known {
+            Some(statement) => self.prepare_statement(name, text, &statement, oids).await?,
+            None => Box::pin(self.prepare_new_text(name, text, oids)).await?,
+        };
+        if name.is_empty() {
+            let before = self.tally();
+            self.statements.unnamed = Some(prepared);
+            return self.check_growth(before).inspect_err(|_| self.statements.unnamed = None);
+        }
+        let verified = self.verify().await?;
+        self.check_room_for(|| name.len() + prepared.size_bytes())?;
+        self.statements.add(name, prepared, &verified)
+    }
+
+    async fn prepare_new_text(
+        &mut self,
+        name: &str,
+        text: &str,
+        oids: &[Oid],
+    ) -> Result<Rc<Prepared>> {
+        // One with a name may be kept for long, and EXECUTE may run it.
+        let with_literals = name.is_empty().then_some(Lifting::LiteralsAfter(oids.len()));
+        for lifting in with_literals.into_iter().chain([Lifting::Nothing]) {
+            let Some(found) = self.find_template(text, lifting) else { continue };
+            let (types, reading) = self.begin_parse(name, text, &found.statement, oids).await?;
+            let alarm = self.alarm.clone();
+            let worded = alarm.watch(pin!(self.enter_found(&found, text, &types, &reading))).await;
+            if let Some(prepared) = worded.inspect_err(|_| self.show_working(text))? {
+                return Ok(prepared);
+            }
+        }
         let statement = self.binder.statement(text, self.interrupt()).await?;
+        self.prepare_statement(name, text, &statement, oids).await
+    }
+
+    async fn prepare_statement(
+        &mut self,
+        name: &str,
+        text: &str,
+        statement: &Statement,
+        oids: &[Oid],
+    ) -> Result<Rc<Prepared>> {
+        let (types, reading) = self.begin_parse(name, text, statement, oids).await?;
+        let alarm = self.alarm.clone();
+        let prepared = alarm.watch(pin!(self.enter_or_outline(statement, &types, &reading))).await;
+        let prepared = prepared.inspect_err(|_| self.show_working(text));
+        prepared.map_err(|error| in_characters(error, text, 0))
+    }
+
+    /// Returns the declared types, and how the literals are to be read.
+    async fn begin_parse(
+        &mut self,
+        name: &str,
+        text: &str,
+        statement: &Statement,
+        oids: &[Oid],
+    ) -> Result<(SmallVec<[Type; 8]>, Reading)> {
         if statement.parsed.node.is_some() {
             self.accept(&statement.parsed)?;
         }
-        let mut types = SmallVec::<[Type; 8]>::new();
+        let mut types = SmallVec::new();
         for &oid in oids {
             types.push(match if oid == 0 { Some(Type::Unknown) } else { Type::from_oid(oid) } {
                 Some(known) => known,
@@ -42,18 +100,7 @@ impl Session {
             true => Reading::for_now(&self.context),
             false => Reading::for_later(self.look_at_clock()),
         };
-        let alarm = self.alarm.clone();
-        let prepared = alarm.watch(pin!(self.enter_or_outline(&statement, &types, &reading))).await;
-        let prepared = prepared.inspect_err(|_| self.show_working(text));
-        let prepared = prepared.map_err(|error| in_characters(error, text, 0))?;
-        if name.is_empty() {
-            let before = self.tally();
-            self.statements.unnamed = Some(prepared);
-            return self.check_growth(before).inspect_err(|_| self.statements.unnamed = None);
-        }
-        let verified = self.verify().await?;
-        self.check_room_for(|| name.len() + prepared.size_bytes())?;
-        self.statements.add(name, prepared, &verified)
+        Ok((types, reading))
     }
 
     /// A Parse or a Bind may come before its transaction has begun.
@@ -67,15 +114,15 @@ impl Session {
     /// A prepared statement, bound again if the catalog has changed.
     pub async fn prepared(&mut self, name: &str) -> Result<Rc<Prepared>> {
         let prepared = self.statements.get(name)?.clone();
-        self.refuse_test(|| prepared.parsed.text())?;
+        self.refuse_test(|| prepared.text())?;
         self.accept(&prepared.parsed)?;
         if !prepared.parsed.needs_binding() || prepared.basis == self.binder.basis().await? {
             return Ok(prepared);
         }
         self.look_at_clock();
         let fresh = Box::pin(self.binder.prepare_again(&prepared, &self.context)).await;
-        let fresh = fresh.inspect_err(|_| self.show_working(&prepared.parsed.source));
-        let fresh = fresh.map_err(|error| in_characters(error, &prepared.parsed.source, 0))?;
+        let fresh = fresh.inspect_err(|_| self.show_working(prepared.source()));
+        let fresh = fresh.map_err(|error| in_characters(error, prepared.source(), 0))?;
         self.statements.renew(name, fresh.clone());
         Ok(fresh)
     }
@@ -135,7 +182,8 @@ impl Session {
             if let State::Bound(prepared, arguments) = &portal.state
                 && prepared.runs_as_read().is_some()
             {
-                self.begin_audit(prepared, prepared.parsed.text(), arguments).await?;
+                self.begin_audit(prepared, prepared.text(), prepared.own_arguments(arguments))
+                    .await?;
                 let opening = self.open_cursor(prepared, arguments, Scroll::No);
                 let cursor = alarm.watch(pin!(opening)).await?;
                 portal.state = State::Open(Box::new(cursor));
@@ -150,7 +198,7 @@ impl Session {
     async fn enter_portal(&mut self, portal: &mut Portal) -> Result<()> {
         let State::Bound(prepared, arguments) = &mut portal.state else { return Ok(()) };
         let bound = prepared.clone();
-        self.show_working(&bound.parsed.source);
+        self.show_working(bound.source());
         self.accept(&bound.parsed)?;
         self.enter_prepared(prepared).await?;
         let had_begun = std::mem::replace(&mut portal.has_begun, true);
@@ -161,6 +209,10 @@ impl Session {
                 FEATURE_NOT_SUPPORTED,
                 "the portal's statement has changed its meaning since Bind"
             );
+        }
+        if bound.wording.is_some() {
+            arguments.truncate(bound.parameters().len());
+            arguments.extend(prepared.wording.iter().flat_map(|it| it.literals.iter().cloned()));
         }
         for (argument, of) in arguments.iter().zip(prepared.parameters()) {
             if of.has_rows_of_relation() {
@@ -217,6 +269,11 @@ impl Session {
         let (alarm, size) = (self.alarm.clone(), self.weigh_portal(name, &portal));
         let outcome = alarm.watch(pin!(self.run_portal(name, &mut portal, max_rows))).await;
         let outcome = outcome.and_then(|it| self.check_portal_growth(&portal, size).map(|()| it));
+        let outcome = outcome.map_err(|mut error| {
+            // It would point into the template.
+            error.position.take_if(|_| portal.has_begun && portal.prepared().wording.is_some());
+            error
+        });
         self.count_statement();
         self.block.must_commit = !self.block.is_in_block() && portal.prepared().parsed.runs_alone();
         match (&outcome, self.block.phase) {
@@ -247,7 +304,8 @@ impl Session {
         let mut sink = Sink::Client { formats: &portal.formats, describes: false };
         match &mut portal.state {
             State::Bound(prepared, arguments) => {
-                self.begin_audit(prepared, prepared.parsed.text(), arguments).await?;
+                self.begin_audit(prepared, prepared.text(), prepared.own_arguments(arguments))
+                    .await?;
                 // Only a named portal can be a cursor, and so must keep its place.
                 let fits =
                     name.is_empty() && prepared.plan().is_some_and(Plan::has_one_row_at_most);
@@ -275,7 +333,7 @@ impl Session {
                 portal.state = State::Open(Box::new(cursor));
             }
             State::Open(cursor) => {
-                self.show_working(&cursor.prepared.parsed.source);
+                self.show_working(cursor.prepared.source());
                 self.block.refuse_in_failure()?
             }
             State::Finished(_, Some(tag)) => {

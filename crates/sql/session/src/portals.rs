@@ -74,7 +74,7 @@ impl Portal {
     /// For `pg_cursors`.
     pub fn row_of_view(&self, name: &str) -> Vec<Value> {
         let scrolls = matches!(&self.state, State::Open(it) if it.scroll == Scroll::Yes);
-        let (text, is_binary) = (self.prepared().parsed.text(), self.formats.is_binary(0));
+        let (text, is_binary) = (self.prepared().text(), self.formats.is_binary(0));
         vec![
             name.into(),
             text.into(),

@@ -86,7 +86,7 @@ impl Samples {
     #[inline]
     pub fn count(&mut self, login: &Login, slow_micros: Option<u64>) {
         for Sample { prepared, role, micros, rows, is_sequel, plan } in self.held.drain(..) {
-            let mut last = prepared.last_entry.0.borrow_mut();
+            let mut last = prepared.shared().last_entry.0.borrow_mut();
             let caller = (role, login.database);
             last.take_if(|entry| entry.caller != caller);
             let entry =

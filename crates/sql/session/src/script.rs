@@ -6,12 +6,13 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 use tidepool_query::{Host, Reading};
-use tidepool_types::{Result, Type, Value};
+use tidepool_types::{Result, Type};
 
-use crate::literals::{self, Literal, Literals};
+use crate::literals::{self, Lifting, Literals};
 use crate::lookahead::Following;
 use crate::rows::{Caller, Sink};
-use crate::statement::{Action, Parsed, Statement, StatementCache, in_characters};
+use crate::statement::{Parsed, Statement, in_characters};
+use crate::templates::{MAX_TEXT_BYTES, starts_common_statement};
 use crate::{Formats, Outcome, Prepared, Session};
 
 /// Statements such as SET and LISTEN never wait, nor look for a cancel, and a string may have thousands.
@@ -26,8 +27,9 @@ pub struct Script {
 }
 
 struct Step {
-    /// A template, if there are literals.
     statement: Rc<Statement>,
+    /// Whether that lacks some of its literals or comments.
+    is_template: bool,
     literals: Literals,
     /// Where the statement's source lies in `text`.
     span: Range<usize>,
@@ -52,6 +54,7 @@ impl Session {
         }
         let step = |parsed| Step {
             statement: Statement::new(parsed),
+            is_template: false,
             literals: Literals::new(),
             span: 0..0,
         };
@@ -62,7 +65,7 @@ impl Session {
 
     /// The script, if each of its statements is in the cache or can be put there.
     fn known_script(&self, text: &str) -> Option<Script> {
-        if text.len() > StatementCache::MAX_TEXT_BYTES / 4 {
+        if text.len() > MAX_TEXT_BYTES {
             return None;
         }
         // The buffer serves for each template, and then keeps the text.
@@ -75,35 +78,27 @@ impl Session {
                 .take_while(|it| it.is_ascii_whitespace() || *it == b';')
                 .count();
             script.text.clear();
-            if start == text.len() {
+            let words = literals::after_comments(&text[start..]);
+            if words.is_empty() {
                 script.text.push_str(text);
                 return Some(script);
             }
             let mut literals = Literals::new();
-            if !starts_common_statement(literals::after_comments(&text[start..])) {
+            if !starts_common_statement(words) {
                 return None;
             }
-            let end = literals::lift(text, start, &mut script.text, &mut literals)?;
+            let end = literals::lift(
+                text,
+                start,
+                &mut Lifting::Literals,
+                &mut script.text,
+                &mut literals,
+            )?;
+            let is_template = !literals.is_empty() || script.text.len() != end - start;
             let statement = self.cached_statement(&script.text)?;
-            script.steps.push(Step { statement, literals, span: start..end });
+            script.steps.push(Step { statement, is_template, literals, span: start..end });
             start = end;
         }
-    }
-
-    fn cached_statement(&self, text: &str) -> Option<Rc<Statement>> {
-        let mut cache = self.thread.statements.borrow_mut();
-        cache.get(text).unwrap_or_else(|| {
-            let only = tidepool_query::parse(text).ok().filter(|all| all.len() == 1);
-            let statement = only.and_then(|mut all| all.pop()).and_then(|only| {
-                let statement =
-                    Statement::new(Parsed::new(text.into(), only.span, Some(only.node)));
-                cache.offer(&statement).then_some(statement)
-            });
-            if statement.is_none() {
-                cache.insert(text.into(), None);
-            }
-            statement
-        })
     }
 
     /// Runs one statement of a script. Call [`Self::sync`] after the last.
@@ -137,8 +132,12 @@ impl Session {
         self.accept(&step.statement.parsed)?;
         let mut arguments = std::mem::take(&mut self.spare_arguments);
         let mut template = None;
-        if !step.literals.is_empty() {
-            template = self.fill_template(step, text, &mut arguments).await?;
+        if step.is_template {
+            let Step { statement, literals, .. } = step;
+            let reading = Reading::for_now(&self.context);
+            template = self
+                .enter_template(statement, &[], &reading, literals, text, &mut arguments)
+                .await?;
         }
         let (is_template, source) = (template.is_some(), &step.statement.parsed.source);
         let locate = |mut error: tidepool_types::SqlError| {
@@ -165,9 +164,9 @@ impl Session {
     }
 
     async fn prepare_as_written(&mut self, step: &Step, text: &str) -> Result<Rc<Prepared>> {
-        let statement = match step.literals.is_empty() {
-            true => step.statement.clone(),
-            false => self.binder.statement(&text[step.span.clone()], self.interrupt()).await?,
+        let statement = match step.is_template {
+            false => step.statement.clone(),
+            true => self.binder.statement(&text[step.span.clone()], self.interrupt()).await?,
         };
         self.enter_statement(&statement, &[]).await.and_then(|prepared| {
             if !prepared.parameters().is_empty() {
@@ -227,77 +226,4 @@ impl Session {
             }
         }
     }
-
-    /// The step's template, entered, with its literals in `arguments`. `None` if it can't stand for
-    /// the statement, which includes every case where that has an error to report.
-    async fn fill_template(
-        &mut self,
-        Step { statement, literals, .. }: &Step,
-        text: &str,
-        arguments: &mut Vec<Value>,
-    ) -> Result<Option<Rc<Prepared>>> {
-        if !statement.parsed.needs_binding()
-            || statement.unsuited_at.get() == Some(self.binder.last_basis())
-        {
-            return Ok(None);
-        }
-        let types: SmallVec<[Type; 8]> = (literals.iter())
-            .map(|literal| match literal {
-                Literal::Int4(_) => Type::Int4,
-                Literal::Int8(_) => Type::Int8,
-                Literal::Numeric(_) => Type::NUMERIC,
-                Literal::String(_) => Type::Unknown,
-            })
-            .collect();
-        let prepared = match self.enter_statement(statement, &types).await {
-            Ok(prepared) => prepared,
-            Err(error) if error.engine.is_some() || !self.can_outlive(&error) => return Err(error),
-            Err(_) => {
-                statement.unsuited_at.set(Some(self.binder.last_basis()));
-                return Ok(None);
-            }
-        };
-        if !prepared.suits_literals() {
-            statement.unsuited_at.set(Some(prepared.basis));
-            return Ok(None);
-        }
-        for (literal, of) in literals.iter().zip(prepared.parameters()) {
-            let value = match literal {
-                Literal::Int4(number) => Ok(Value::from(*number)),
-                Literal::Int8(number) => Ok(Value::from(*number)),
-                Literal::Numeric(span) | Literal::String(span) => {
-                    Value::parse(&literals::unquote(&text[span.clone()]), of, self.context())
-                }
-            };
-            arguments.extend(value);
-        }
-        if arguments.len() < literals.len()
-            || matches!(&prepared.action, Action::Query(plan) if !plan.would_fold(arguments, self.context()))
-        {
-            arguments.clear();
-            return Ok(None);
-        }
-        Ok(Some(prepared))
-    }
-}
-
-fn starts_common_statement(text: &str) -> bool {
-    const WORDS: &[&str] = &[
-        "update",
-        "insert",
-        "select",
-        "begin",
-        "commit",
-        "end",
-        "delete",
-        "with",
-        "call",
-        "start",
-        "rollback",
-        "savepoint",
-        "release",
-        "set",
-        "discard",
-    ];
-    WORDS.iter().any(|word| text.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word)))
 }

@@ -14,12 +14,13 @@ use tidepool_query::ast::{DiscardMode, ObjectType, TransactionStmtKind};
 use tidepool_query::{Expression, NodeEnum, OutputColumn, Plan, Reading};
 use tidepool_txn::panics::contain;
 use tidepool_txn::{Interrupt, TableLock};
-use tidepool_types::{RecordType, Result, SqlError, Type};
+use tidepool_types::{RecordType, Result, SqlError, Type, Value};
 use tokio::sync::Semaphore;
 
 use crate::client::Columns;
 use crate::request::Purpose;
 use crate::statistics::LastEntry;
+use crate::templates::Wording;
 
 pub const STALE_PLAN: &str = "cached plan must not change result type";
 
@@ -244,11 +245,14 @@ pub struct Prepared {
     /// Of its tree and its plan, once that has been asked for.
     pub(crate) weight_bytes: OnceCell<usize>,
     pub(crate) suits_literals: OnceCell<bool>,
+    /// If its syntax and its action are a template's.
+    pub(crate) wording: Option<Box<Wording>>,
 }
 
+#[derive(Clone)]
 pub(crate) enum Action {
     Query(Arc<Plan>),
-    Call(Arc<Function>, Vec<Expression>),
+    Call(Arc<Function>, Rc<[Expression]>),
     /// The query of a CREATE TABLE AS that has inputs, and whether they are a routine's variables.
     Fill(Arc<Plan>, bool),
     /// Run from its syntax.
@@ -256,6 +260,48 @@ pub(crate) enum Action {
 }
 
 impl Prepared {
+    /// A client's own statement, for which a template stands. `reading` is how its literals were read.
+    pub(crate) fn worded(wording: Wording, reading: &Reading) -> Rc<Prepared> {
+        let Wording { template, literals, .. } = &wording;
+        let own = template.parameters.len() - literals.len();
+        let lifted_reading = || (!literals.is_empty()).then(|| Rc::new(reading.clone()));
+        Rc::new(Prepared {
+            parsed: template.parsed.clone(),
+            basis: template.basis,
+            reading: template.reading.clone().or_else(lifted_reading),
+            definitions: None,
+            declared: Box::default(),
+            parameters: template.parameters[..own].into(),
+            columns: template.columns.clone(),
+            action: template.action.clone(),
+            shape: OnceCell::new(),
+            last_entry: LastEntry::default(),
+            weight_bytes: OnceCell::new(),
+            suits_literals: OnceCell::new(),
+            wording: Some(Box::new(wording)),
+        })
+    }
+
+    /// The template that stands for it, or else itself.
+    pub(crate) fn shared(&self) -> &Prepared {
+        self.wording.as_ref().map_or(self, |it| &it.template)
+    }
+
+    /// As it was written.
+    pub(crate) fn text(&self) -> &str {
+        self.wording.as_ref().map_or_else(|| self.parsed.text(), |it| &it.text)
+    }
+
+    /// The same, with all that was parsed along with it.
+    pub(crate) fn source(&self) -> &str {
+        self.wording.as_ref().map_or(&self.parsed.source, |it| &it.text)
+    }
+
+    /// Those that its client has bound, without the values of its literals.
+    pub(crate) fn own_arguments<'a>(&self, all: &'a [Value]) -> &'a [Value] {
+        &all[..all.len().min(self.parameters.len())]
+    }
+
     /// The plan, if it is a plain query, which makes its rows as they are asked for.
     pub(crate) fn runs_as_read(&self) -> Option<&Arc<Plan>> {
         match (&self.action, &self.parsed.node) {
@@ -294,6 +340,9 @@ impl Prepared {
     /// About how much memory it holds.
     pub(crate) fn size_bytes(&self) -> usize {
         const BYTES_PER_TOKEN: usize = 300;
+        if let Some(Wording { template, text, .. }) = self.wording.as_deref() {
+            return size_of::<Prepared>() + 2 * text.len() + template.size_bytes();
+        }
         let weigh = || {
             let text = self.parsed.text();
             let tokens = tidepool_query::scan_tokens(text).map_or(0, |tokens| tokens.len());
@@ -332,15 +381,18 @@ impl Prepared {
 pub(crate) struct Statement {
     pub parsed: Rc<Parsed>,
     pub variants: RefCell<SmallVec<[Rc<Prepared>; 1]>>,
-    /// If it is a template for simple queries: when it last could not stand for one.
+    /// If it is a template: when it last could not stand for a statement with literals.
     pub unsuited_at: Cell<Option<Basis>>,
+    /// For how many new texts of the extended protocol it has been the template.
+    pub texts: Cell<u8>,
 }
 
 impl Statement {
     pub const MAX_VARIANTS: usize = 8;
 
     pub fn new(parsed: Rc<Parsed>) -> Rc<Statement> {
-        Rc::new(Statement { parsed, variants: RefCell::default(), unsuited_at: Cell::new(None) })
+        let (variants, unsuited_at, texts) = Default::default();
+        Rc::new(Statement { parsed, variants, unsuited_at, texts })
     }
 }
 

@@ -60,7 +60,7 @@ impl Session {
                     let name = &**name;
                     vec![
                         name.into(),
-                        prepared.parsed.text().into(),
+                        prepared.text().into(),
                         Value::array(types),
                         Value::Null,
                         Value::Null,

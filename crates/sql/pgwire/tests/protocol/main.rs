@@ -28,6 +28,7 @@ mod retirement;
 mod scenarios;
 mod server;
 mod sessions;
+mod templates;
 mod trips;
 mod turnstile;
 mod unknown_outcomes;

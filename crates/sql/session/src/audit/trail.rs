@@ -204,7 +204,9 @@ impl Session {
                 && prepared.plan().is_some_and(|it| std::ptr::eq(it, plan))
         });
         let (text, parameters) = match (clients, plan.source()) {
-            (Some((prepared, text)), _) if prepared.parsed.text() == text => (None, parameters),
+            (Some((prepared, text)), _) if prepared.text() == text => {
+                (None, prepared.own_arguments(parameters))
+            }
             // These are literals, which its text shows, or else all of a routine's variables.
             (Some(_), _) | (None, None) => (None, &[][..]),
             (None, Some(source)) => (Some(source.into()), parameters),
@@ -233,6 +235,9 @@ impl Session {
             // Only their locks settle what the names mean, and whether that is watched.
             Some(NodeEnum::CopyStmt(_) | NodeEnum::TruncateStmt(_)) => {
                 self.trail.command = Some(prepared.clone())
+            }
+            _ if prepared.wording.is_some() => {
+                self.record_command(&policy, prepared, prepared.own_arguments(parameters), &[])
             }
             _ => self.record_command(&policy, prepared, parameters, &[]),
         }

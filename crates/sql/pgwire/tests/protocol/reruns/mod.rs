@@ -67,9 +67,10 @@ impl Side {
         );
     }
 
-    /// A statement that has often guessed wrong stops guessing, so each case spells its own.
+    /// A statement that has often guessed wrong stops guessing, so each case spells its own. A comment would not do that.
     fn send(&mut self, statements: &[String], number: usize, is_extended: bool) -> &mut RawClient {
-        let spelled = statements.iter().map(|sql| format!("/* {number} */ {sql}"));
+        let blanks = format!("{number:b}").replace('0', " ").replace('1', "\t");
+        let spelled = statements.iter().map(|sql| format!("{sql}{blanks}"));
         match is_extended {
             true => spelled.fold(&mut self.teller, |it, sql| it.extended(&sql)).sync().send(),
             false => self.teller.query(&Vec::from_iter(spelled).join("; ")).send(),
