@@ -95,6 +95,17 @@ fn a_cursor_gives_its_first_rows_without_a_sort() {
 }
 
 #[test]
+fn a_cursor_that_is_planned_for_all_its_rows_has_the_plan_of_its_query() {
+    let cluster = start("--nodes 2");
+    let client = &mut cluster.connect(0);
+    client.batch_execute(&format!("{PAYMENTS}; SET cursor_tuple_fraction = 1")).unwrap();
+    let query = "SELECT amount FROM payments p JOIN accounts a ON a.id = account ORDER BY p.id";
+    assert!(rows(client, &format!("EXPLAIN {query}"))[0].starts_with("Sort"));
+    let first = format!("BEGIN; DECLARE c CURSOR FOR {query}; FETCH 1 FROM c; COMMIT");
+    assert!(rows_read(client, &first) >= 30_000);
+}
+
+#[test]
 fn the_planners_switches_overrule_its_choice() {
     let cluster = start("--nodes 1 --threads 1");
     let client = &mut cluster.connect(0);

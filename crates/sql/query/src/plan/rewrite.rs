@@ -91,11 +91,13 @@ impl Planner<'_> {
             nodes += 1;
             sorts |= matches!(it.kind, Kind::Sort { .. });
         });
-        if !sorts || nodes > MAX_ESTIMATED_NODES {
+        // Each order of joins has its own estimate, so all the rows of one plan may pass for a part of another's.
+        let share = self.estimator.preferences().cursor_share;
+        if !sorts || share >= 1.0 || nodes > MAX_ESTIMATED_NODES {
             return None;
         }
         let whole = Some(self.try_out(root, outputs, None)).filter(reads_all_first)?;
-        let rows = (whole.estimate.rows * self.estimator.preferences().cursor_share).max(1.0);
+        let rows = (whole.estimate.rows * share).max(1.0);
         (!reads_all_first(&self.try_out(root, outputs, Some(rows)))).then_some(rows)
     }
 
