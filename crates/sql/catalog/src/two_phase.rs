@@ -92,12 +92,12 @@ impl CatalogSession {
     pub async fn finish_prepared(
         &self,
         transaction: &Transaction,
-        prepared: Prepared,
+        mut prepared: Prepared,
         commits: bool,
     ) -> Result<()> {
         let listing = |&tree| (garbage::entry(tree), Change::Put(Row::new()));
         let decision = match commits {
-            true => Decision::Commit,
+            true => Decision::Commit(self.restate_shared_increments(&mut prepared).await?),
             false => Decision::Rollback(prepared.label().new_trees.iter().map(listing).collect()),
         };
         transaction.finish_prepared(prepared, decision).await?;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidepool_catalog::{Catalog, Column, ObjectId, VirtualSource, VirtualTable};
 use tidepool_query::Host;
 use tidepool_txn::prepared::{Heading, Label};
-use tidepool_txn::{Engine, Isolation, list_prepared};
+use tidepool_txn::{Engine, EngineError, Isolation, list_prepared};
 use tidepool_types::{Result, Type, Value, bail, sql_error};
 
 use crate::block::Phase;
@@ -108,6 +108,19 @@ impl Session {
         } else if self.block.has_queried {
             bail!(ACTIVE_SQL_TRANSACTION, "{command} cannot be executed within a pipeline");
         }
+        while let Err(error) = self.try_to_finish(name, commits).await {
+            if error.engine != Some(EngineError::DefinitionsChanged) {
+                return Err(error);
+            }
+        }
+        self.request.note_finished(name);
+        self.client.note_commit();
+        self.transaction = None;
+        self.leave_block().await;
+        Ok(Outcome::done(command))
+    }
+
+    async fn try_to_finish(&mut self, name: &str, commits: bool) -> Result<()> {
         let finisher = self.new_transaction(Isolation::ReadCommitted).await?;
         let catalog = self.catalog.current().await?;
         let Some(prepared) = finisher.find_prepared(name).await? else {
@@ -118,12 +131,7 @@ impl Session {
         };
         self.check_finisher(&catalog, prepared.label())?;
         self.check_role().await?;
-        self.catalog.finish_prepared(&finisher, prepared, commits).await?;
-        self.request.note_finished(name);
-        self.client.note_commit();
-        self.transaction = None;
-        self.leave_block().await;
-        Ok(Outcome::done(command))
+        self.catalog.finish_prepared(&finisher, prepared, commits).await
     }
 
     /// Whether any transaction is prepared that this session could finish.

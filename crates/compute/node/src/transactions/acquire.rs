@@ -850,7 +850,8 @@ impl Transaction {
         {
             acquisition.refuse();
         }
-        if let Purpose::Commit(Commit { schema: Some(premise), .. }) = &acquisition.purpose
+        if let Purpose::Commit(Commit { schema: Some(premise), two_phase, .. }) =
+            &acquisition.purpose
             && done == count
             && !shard.table_locks.schema_holds(premise)
         {
@@ -865,6 +866,7 @@ impl Transaction {
                 && (premise.has_place
                     || acquisition.queued_since.is_some_and(|it| shard.now - it >= LONG_WAIT))
                 && !shares_rows
+                && two_phase.is_none()
             {
                 return self.keep_place(shard, acquisition);
             }

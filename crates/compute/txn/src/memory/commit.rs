@@ -150,7 +150,9 @@ impl Database {
             // As on a node, new keys are not kept for the next run, which would leave a gap in their sequence.
             let is_insert =
                 |it: &Write| matches!(it.claim, Premise::Absent | Premise::Late | Premise::Any);
-            if commit.required.is_empty() && commit.writes.iter().all(is_insert) {
+            if commit.required.is_empty() && commit.writes.iter().all(is_insert)
+                || commit.two_phase.is_some()
+            {
                 return Err(Stop::Refused);
             }
             _ = commit

@@ -165,7 +165,23 @@ impl Events {
     }
 }
 
-fn blocks<'a>(
+/// Those in the blocks among `writes`, unless one is damaged.
+pub(super) fn events_among(writes: &[(RowKey, Change)]) -> Option<Vec<RecordedEvent>> {
+    let mut all = Vec::new();
+    for (row, change) in writes {
+        let (TreeId::EVENTS, Change::Put(block)) = (row.tree, change) else { continue };
+        EventBlock::from_row(block)?.visit(
+            |subject| subject.into(),
+            |RecordedEvent { step, subject, body, incremented }| {
+                let incremented = incremented.map(Row::from);
+                all.push(RecordedEvent { step, subject, body: body.to_vec(), incremented });
+            },
+        )?;
+    }
+    Some(all)
+}
+
+pub(super) fn blocks<'a>(
     events: impl IntoIterator<Item = &'a RecordedEvent>,
     writer: Option<WriterId>,
 ) -> Vec<Write> {
@@ -175,10 +191,12 @@ fn blocks<'a>(
     while let Some(first) = events.peek().map(|event| event.step) {
         let (mut contents, mut subjects) = (Row::with_capacity(1024), FxHashMap::default());
         let mut subject_bytes = 0;
-        while contents.len() - subject_bytes < BLOCK_BYTES
-            && subject_bytes < MOST_SUBJECT_BYTES
-            && let Some(event) = events.next()
-        {
+        // Its first step is its key, so no later block may begin with that too.
+        while let Some(event) = events.next_if(|event| {
+            event.step == first
+                || contents.len() - subject_bytes < BLOCK_BYTES
+                    && subject_bytes < MOST_SUBJECT_BYTES
+        }) {
             contents.push(Field::Integer(event.step as i64));
             contents.push(event.subject.as_ref().map_or(Field::Null, |subject| {
                 let next = subjects.len() as i64;

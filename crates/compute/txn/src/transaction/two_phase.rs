@@ -1,22 +1,23 @@
 //! Two-phase commit: a transaction commits its record (`protocol/src/prepared.rs`) in place of its writes, and
 //! another, on any node, later commits those in place of the record.
 //!
-//! **Invariant.** The record's locks cover every write in it. So the second commit waits for no client and is never refused.
+//! **Invariant.** The record's locks cover every write in it. So the second commit waits for no client and no row refuses it.
 //! It happens once, since it deletes the heading that it has locked.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidepool_base::{Change, Increment, TransactionId, TreeId, mark, planted};
+use rustc_hash::FxHashSet;
+use tidepool_base::{Change, Edits, Increment, TransactionId, TreeId, mark, planted};
 
-use super::events::empty_block;
+use super::events::{RecordedEvent, blocks, empty_block, events_among};
 use super::spill::scan;
 use super::{Result, Transaction};
 use crate::intent::WriterId;
 use crate::prepared::{Body, Heading, Hold, Label, Pledge, TwoPhase, presence_key};
 use crate::{
-    Commit, Engine, EngineError, LockMode, Premise, Reply, Request, RowKey, TableLock, WaitPolicy,
-    Write,
+    Commit, Engine, EngineError, LockMode, Premise, Reply, Request, RowKey, SchemaPremise,
+    TableLock, WaitPolicy, Write,
 };
 
 /// The names and headings of all prepared transactions, by name.
@@ -39,16 +40,46 @@ pub async fn list_prepared(engine: &Rc<dyn Engine>) -> Result<Vec<(String, Headi
 pub struct Prepared {
     key: RowKey,
     heading: Heading,
+    body: Body,
 }
 
 impl Prepared {
+    /// The rows to which others may have added since it did, each with what it adds.
+    pub fn shared_increments(&self) -> impl Iterator<Item = (&RowKey, &Edits)> {
+        let is_shared = |hold: &Hold| matches!(hold, Hold::Reservation { is_exclusive: false, .. });
+        let rows = self.body.pledge.holdings.rows.iter();
+        let shared =
+            FxHashSet::from_iter(rows.filter(|it| it.1.iter().any(is_shared)).map(|it| &it.0));
+        self.body.writes.iter().filter_map(move |(row, change)| match change {
+            Change::Edit(edits) if shared.contains(row) => Some((row, edits)),
+            _ => None,
+        })
+    }
+
+    pub fn writes_to(&self, tree: TreeId) -> bool {
+        self.body.writes.iter().any(|it| it.0.tree == tree)
+    }
+
+    /// Those that it has not spilled, which include all of its increments'. `None` if they are damaged.
+    pub fn events(&self) -> Option<Vec<RecordedEvent>> {
+        events_among(&self.body.writes)
+    }
+
+    /// Replaces [`Self::events`] in the commit that follows.
+    pub fn set_events(&mut self, events: &[RecordedEvent]) {
+        self.body.writes.retain(|it| it.0.tree != TreeId::EVENTS);
+        let blocks = blocks(events, None).into_iter().chain([empty_block()]);
+        self.body.writes.extend(blocks.map(|write| (write.row, write.change)));
+    }
+
     pub fn label(&self) -> &Label {
         &self.heading.label
     }
 }
 
 pub enum Decision {
-    Commit,
+    /// Unless the definitions that its events go by have changed.
+    Commit(Option<SchemaPremise>),
     /// With these writes in place of its own.
     Rollback(Vec<(RowKey, Change)>),
 }
@@ -84,7 +115,7 @@ impl Transaction {
         let rows = body.record(name.as_bytes(), label, entered);
         let insert = |(row, new)| Write { row, change: Change::Put(new), claim: Premise::Absent };
         let writes = rows.into_iter().map(insert).collect();
-        self.commit_phase(writes, TwoPhase::Pledge(vec![body.pledge])).await
+        self.commit_phase(writes, TwoPhase::Pledge(vec![body.pledge]), None).await
     }
 
     /// Takes the locks that a commit would have claimed, such as those of index entries, and returns the writes.
@@ -112,8 +143,11 @@ impl Transaction {
     /// For a transaction that does nothing but finish the one that it finds.
     pub async fn find_prepared(&self, name: &str) -> Result<Option<Prepared>> {
         let key = Heading::key(name.as_bytes());
-        let found = self.lock_record(vec![key.clone()]).await?.pop();
-        Ok(found.map(|row| Prepared { key, heading: Heading::decode(&row) }))
+        let Some(row) = self.lock_record(vec![key.clone()]).await?.pop() else { return Ok(None) };
+        let heading = Heading::decode(&row);
+        let pieces = self.lock_record(heading.piece_keys()).await?;
+        let body = Body::decode(pieces.iter().map(|piece| &piece[..]));
+        Ok(Some(Prepared { key, heading, body }))
     }
 
     /// Commits or rolls back a prepared transaction, and ends this one. After any error but
@@ -126,11 +160,9 @@ impl Transaction {
 
     async fn delete_record(
         &self,
-        Prepared { key, heading }: Prepared,
+        Prepared { key, heading, body: Body { pledge, writes } }: Prepared,
         decision: Decision,
     ) -> Result<()> {
-        let pieces = self.lock_record(heading.piece_keys()).await?;
-        let Body { pledge, writes } = Body::decode(pieces.iter().map(|piece| &piece[..]));
         let has_spilled = writes.iter().any(|(row, _)| WriterId::of_outcome_key(row).is_some());
         mark!(prepared_transaction_has_spilled, has_spilled);
         self.state().has_spilled = has_spilled;
@@ -144,10 +176,18 @@ impl Transaction {
         let record = [key].into_iter().chain(heading.piece_keys());
         let deletions =
             record.map(|row| Write { row, change: Change::Delete, claim: Premise::Held });
-        let writes = if let Decision::Rollback(others) = decision { others } else { writes };
+        let (writes, schema) = match decision {
+            Decision::Commit(schema) => (writes, schema),
+            Decision::Rollback(others) => (others, None),
+        };
         let writes = deletions.chain(writes.into_iter().map(claimed)).collect();
-        let is_done = self.commit_phase(writes, TwoPhase::Redeem(pledge)).await?;
-        is_done.then_some(()).ok_or(EngineError::Recovery)
+        let is_done = self.commit_phase(writes, TwoPhase::Redeem(pledge), schema.clone()).await?;
+        is_done.then_some(()).ok_or_else(|| match schema {
+            Some(premise) if !self.0.engine.schema_holds(&premise) => {
+                EngineError::DefinitionsChanged
+            }
+            _ => EngineError::Recovery,
+        })
     }
 
     /// Returns those of the rows that exist.
@@ -160,8 +200,14 @@ impl Transaction {
     }
 
     /// Says whether its claims held.
-    async fn commit_phase(&self, writes: Vec<Write>, phase: TwoPhase) -> Result<bool> {
-        let commit = Commit { writes, two_phase: Some(Arc::new(phase)), ..Commit::default() };
+    async fn commit_phase(
+        &self,
+        writes: Vec<Write>,
+        phase: TwoPhase,
+        schema: Option<SchemaPremise>,
+    ) -> Result<bool> {
+        let commit =
+            Commit { writes, schema, two_phase: Some(Arc::new(phase)), ..Commit::default() };
         Ok(self.request(Request::Commit(commit)).await? == Reply::Committed)
     }
 

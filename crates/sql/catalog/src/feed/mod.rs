@@ -1,6 +1,7 @@
 //! The change feed's state, and the writers' side of it. `sql/feed/README.md` has the whole.
 
 mod naming;
+mod prepared;
 mod recording;
 mod relation;
 

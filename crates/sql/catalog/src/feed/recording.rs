@@ -5,6 +5,7 @@
 //!
 //! **Invariant.** A row's writers go by publications in the order of their commits, or the feed would show one and skip the next. A change of
 //! publications waits for no writer. So a writer asks once it has the row, and if it only assumes or shares that, the answer is a premise.
+//! A prepared transaction that shares a row asks again at its commit (`prepared.rs`).
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -149,10 +150,7 @@ impl CatalogSession {
     #[inline]
     pub async fn feed_scope(&self, transaction: &Transaction) -> Result<Option<Scope>> {
         let version = transaction.enter(feed_lock(self.cache.database)).await?;
-        match self.cache.feed_scope_at(version) {
-            Some(scope) => Ok(scope),
-            None => Box::pin(self.cache.read_feed_scope(version)).await,
-        }
+        self.cache.feed_scope_since(version).await
     }
 
     /// By the definitions and publications of this moment, the transaction's own included. So ask for each change.
@@ -296,6 +294,14 @@ impl CatalogSession {
 }
 
 impl CatalogCache {
+    #[inline]
+    pub(super) async fn feed_scope_since(&self, version: SchemaVersion) -> Result<Option<Scope>> {
+        match self.feed_scope_at(version) {
+            Some(scope) => Ok(scope),
+            None => Box::pin(self.read_feed_scope(version)).await,
+        }
+    }
+
     #[inline]
     fn feed_scope_at(&self, version: SchemaVersion) -> Option<Option<Scope>> {
         self.feed_scope.get().filter(|known| known.0 >= version).map(|known| known.1)

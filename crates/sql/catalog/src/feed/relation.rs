@@ -53,7 +53,7 @@ impl FeedRelation {
         crate::stored::encode(&FeedRelation::of(catalog, table))
     }
 
-    fn of(catalog: &Catalog, table: &Table) -> FeedRelation {
+    pub(super) fn of(catalog: &Catalog, table: &Table) -> FeedRelation {
         let name = |table: &Table| FeedName {
             id: table.id,
             schema: catalog.name_of(table.schema).to_owned(),

@@ -75,3 +75,39 @@ fn an_open_increment_that_shares_its_row_is_not_committed_unsent() {
         }
     }
 }
+
+/// The last value of each row that the feed has sent since the last call.
+fn totals(admin: &mut RawClient) -> String {
+    let all = "SELECT coalesce(string_agg(substring(encode(data, 'escape') FROM '[0-9]$'), ' '), '')
+        FROM pg_logical_slot_get_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
+        WHERE chr(get_byte(data, 0)) = 'U'";
+    value(admin, all)
+}
+
+#[test]
+fn a_prepared_increment_is_sent_by_the_publications_that_came_after_it() {
+    let (_cluster, [mut admin, mut early, mut late]) = start();
+    for client in [&mut early, &mut late] {
+        run(client, "SET tidepool.increments = deferred");
+    }
+    let inserts =
+        "ALTER PUBLICATION p SET (publish = 'insert'); ALTER PUBLICATION p ADD TABLE fees";
+    let filtered = "ALTER PUBLICATION p ADD TABLE fees WHERE (id > 1)";
+    for (before, change, sent) in [
+        ("", PUBLISH, "1 2"),
+        (inserts, "ALTER PUBLICATION p SET (publish = 'update')", "1 2"),
+        (filtered, "ALTER PUBLICATION p SET TABLE fees", "1 2"),
+        (PUBLISH, "DROP PUBLICATION p; CREATE PUBLICATION p", "2"),
+        ("ALTER TABLE fees REPLICA IDENTITY FULL", PUBLISH, "1 2"),
+        ("CREATE PUBLICATION other FOR TABLE fees", PUBLISH, "1 2"),
+    ] {
+        reset(&mut admin);
+        run(&mut admin, &format!("SELECT; {before}"));
+        totals(&mut admin);
+        run(&mut early, &format!("BEGIN; {ADD}; PREPARE TRANSACTION 'x'"));
+        run(&mut admin, change);
+        run(&mut late, ADD);
+        run(&mut admin, "COMMIT PREPARED 'x'");
+        assert_eq!(totals(&mut admin), sent, "{before}; {change}");
+    }
+}

@@ -1,0 +1,103 @@
+//! A prepared increment goes on sharing its row, so later ones may be sent by publications that came after it.
+//! Its commit therefore adds those to its events, or their subscribers would be left with a stale row.
+
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::de::DeserializeOwned;
+use tidepool_base::Edits;
+use tidepool_txn::{Prepared, RecordedEvent, Reliance, SchemaPremise};
+use tidepool_types::{Result, SqlError, sql_error};
+
+use super::{FeedEvent, FeedRelation};
+use crate::{Catalog, CatalogSession, ReplicaIdentity, Table, stored};
+
+impl CatalogSession {
+    /// Returns what its commit then relies on.
+    pub(crate) async fn restate_shared_increments(
+        &self,
+        prepared: &mut Prepared,
+    ) -> Result<Option<SchemaPremise>> {
+        let shared = Vec::from_iter(prepared.shared_increments());
+        if shared.is_empty() {
+            return Ok(None);
+        }
+        // Not by the feed's lock: a new slot may have closed that, and be waiting for this very transaction.
+        let version = self.cache.engine.schema_version();
+        let Some(scope) = self.cache.feed_scope_since(version).await? else { return Ok(None) };
+        let catalog = self.cache.current().await?;
+        let trees = FxHashSet::from_iter(shared.iter().map(|it| it.0.tree));
+        let followed =
+            catalog.tables().filter(|it| trees.contains(&it.tree) && scope.has(&catalog, it));
+        let followed = FxHashMap::from_iter(followed.map(|table| (table.tree, table)));
+        let mut unrecorded = FxHashMap::from_iter(shared.iter().copied());
+        let mut events = prepared.events().ok_or_else(damaged)?;
+        let has_own_definitions = prepared.writes_to(stored::OBJECTS);
+        let mut descriptions = FxHashMap::default();
+        let mut describe = |table: &Table, recorded: Option<Arc<[u8]>>| -> Result<Arc<[u8]>> {
+            let key = (table.id, recorded);
+            if !descriptions.contains_key(&key) {
+                let recorded = key.1.as_deref().map(decode).transpose()?;
+                let relation = joined(&catalog, table, recorded, has_own_definitions);
+                descriptions.insert(key.clone(), Arc::from(stored::encode(&relation)));
+            }
+            Ok(Arc::clone(&descriptions[&key]))
+        };
+        let all_shared = unrecorded.clone();
+        for event in &mut events {
+            if let FeedEvent::Increment { at, .. } = decode(&event.body)?
+                && all_shared.contains_key(&at)
+                && let Some(table) = followed.get(&at.tree)
+            {
+                unrecorded.remove(&at);
+                event.subject = Some(describe(table, event.subject.take())?);
+            }
+        }
+        let mut added = Vec::new();
+        for &(at, edits) in shared.iter().filter(|it| unrecorded.contains_key(it.0)) {
+            let Some(table) = followed.get(&at.tree) else { continue };
+            let is_full = table.annotations.replica_identity == ReplicaIdentity::Full;
+            let (old, new) = (is_full.then(Edits::new), edits.clone());
+            let body = stored::encode(&FeedEvent::Increment { at: at.clone(), old, new });
+            // Its step is not known. Its row was there before the transaction, so it can come first.
+            let subject = Some(describe(table, None)?);
+            added.push(RecordedEvent { step: 0, subject, body, incremented: None });
+        }
+        if !followed.is_empty() {
+            added.append(&mut events);
+            prepared.set_events(&added);
+        }
+        let reliance = Reliance::Database(self.cache.database.0);
+        Ok(Some(SchemaPremise { version, reliance, has_place: false }))
+    }
+}
+
+/// A change goes to each publication that had its table then, or has it now. One that did both counts as it is now, unless the
+/// transaction may itself have altered it.
+fn joined(
+    catalog: &Catalog,
+    table: &Table,
+    recorded: Option<FeedRelation>,
+    has_own_definitions: bool,
+) -> FeedRelation {
+    let present = FeedRelation::of(catalog, table);
+    let (mut first, second) = match recorded {
+        None => return present,
+        Some(recorded) if has_own_definitions => (recorded, present),
+        Some(recorded) => (present, recorded),
+    };
+    for route in second.routes {
+        if first.routes.iter().all(|it| it.publication != route.publication) {
+            first.routes.push(route);
+        }
+    }
+    first
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|_| damaged())
+}
+
+fn damaged() -> SqlError {
+    sql_error!(DATA_CORRUPTED, "the events of a prepared transaction are unreadable")
+}
