@@ -223,6 +223,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Timing statements that speculate](timing-statements.md)
 - [Logging in to the console](console-login.md)
 - [Two secrets at once, and files that are read again](rotation.md)
+- [OpenSSL verifies chains of certificates](chains-by-openssl.md)
 - [Login rules are a setting of the first role](login-rules.md)
 - [What an attacker could do](attacks.md)
 - [An owner may decline a page](pushdown-budgets.md)

@@ -73,5 +73,5 @@ Each was read in the code, or seen once. None has a script.
 - Once every node's log is full in a quarantine, DROP hangs until a node restarts. `pg_stats` of sound tables gives XX001 there.
 - A paired backup on a bare mount point exited and suggested `--unpair`. Pairing first as root left segments that the service could not read.
 - A discarded batch that was read ahead may drop idle ticks (`was_spool_idle`). The feed still takes 2,048 epochs for a loss.
-- A portal that was bound before NOSUPERUSER still ran `set_config`. A revocation list that is not valid yet vouches, and a root whose `keyUsage` is padded is refused.
+- A portal that was bound before NOSUPERUSER still ran `set_config`.
 - `tidepool up` during a rollout asked for another port for a node that was running.

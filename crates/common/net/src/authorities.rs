@@ -1,264 +1,271 @@
-//! Verifies certificates against a file of trusted ones.
+//! Verifies certificates against a file of trusted ones, with OpenSSL, as PostgreSQL does.
 //!
-//! **Invariant: every link of a chain is checked, whether the peer sent it or the file has it.** webpki finds a path from the peer
-//! to any certificate of the file. That is only a name and a key to it, so the chain is followed from there, through the file, to its top.
+//! **Invariant: every link of a chain is checked, whether the peer sent it or the file has it.** Two more kinds of file work than in
+//! PostgreSQL: one that lacks the root, and one in which only a signature tells two authorities apart.
 
+use std::ffi::c_int;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foreign_types::ForeignType;
+use openssl::asn1::{Asn1Time, Asn1TimeRef};
+use openssl::error::ErrorStack;
+use openssl::stack::Stack;
+use openssl::x509::store::X509StoreBuilder;
+use openssl::x509::verify::{X509VerifyFlags, X509VerifyParam};
+use openssl::x509::{CrlStatus, X509, X509Crl, X509PurposeId, X509StoreContext, X509VerifyResult};
+use openssl_sys::{
+    X509_V_ERR_CERT_HAS_EXPIRED, X509_V_ERR_CERT_REVOKED, X509_V_ERR_CERT_SIGNATURE_FAILURE,
+    X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT, X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN,
+    X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT, X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY,
+};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
-use rustls::pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, OtherError, SignatureScheme,
 };
-use webpki::{EndEntityCert, Error, VerifiedPath};
-use x509_cert::der::oid::ObjectIdentifier;
-use x509_cert::der::oid::db::rfc5280::{ID_KP_CLIENT_AUTH, ID_KP_SERVER_AUTH};
-use x509_cert::ext::pkix::{ExtendedKeyUsage, KeyUsage};
+use webpki::EndEntityCert;
 
-use crate::certificate::{Authorship, Certificate, Signature, algorithms};
+/// 112 bits, as on Debian: no SHA-1, and no RSA key of under 2048 bits.
+const SECURITY_LEVEL: c_int = 2;
 
 #[derive(Debug)]
 pub struct Authorities {
-    all: Vec<Trusted>,
-    /// One for each.
-    anchors: Vec<TrustAnchor<'static>>,
-    /// For each, the positions of those that have signed it. A renewed authority has several certificates.
-    signers: Vec<Vec<usize>>,
+    all: Vec<X509>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-#[derive(Clone, Debug)]
-pub struct Trusted {
-    encoded: CertificateDer<'static>,
-    fields: Certificate,
-    anchor: TrustAnchor<'static>,
-}
-
-#[derive(Clone, Copy)]
-pub enum Peer {
-    Client,
-    Server,
-}
-
-/// One certificate of a chain.
-pub struct Link<'a> {
-    pub certificate: &'a Certificate,
-    /// The file may lack that of the top.
-    pub signer: Option<&'a Certificate>,
-    pub place: Place,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Place {
-    Leaf,
-    /// An authority that the peer has sent.
-    Shown,
-    /// An authority in the file, below another there.
-    Issuing,
-    Top,
-}
-
-/// A path that webpki has verified, and what the rest of its chain is held to.
-struct Ascent<'a> {
-    authorities: &'a Authorities,
-    peer: Peer,
-    now: UnixTime,
-    path: &'a VerifiedPath<'a>,
-    /// From the leaf up.
-    shown: &'a [Certificate],
-    check: &'a dyn Fn(Link<'_>) -> Result<(), Error>,
-}
-
 #[derive(Debug, thiserror::Error)]
-#[error("its keyUsage lacks digitalSignature")]
-struct KeyNotForTls;
+enum Refusal {
+    /// `height` is 0 for the peer's own certificate.
+    #[error("{cause}, in {}", if *height == 0 { "the certificate itself" } else { "one of its authorities" })]
+    Flaw { cause: X509VerifyResult, height: usize },
+    #[error("it is revoked, or one of its authorities is")]
+    Revoked,
+    #[error("it is marked as an authority's; sign it again with basicConstraints=CA:false")]
+    IsAuthority,
+    #[error(
+        "it is not of X.509 version 3; sign it again with an extension, such as basicConstraints or subjectAltName"
+    )]
+    OldVersion,
+    #[error("its subjectAltName lacks the name that was called")]
+    OtherName,
+    #[error("it is malformed: {0}")]
+    Malformed(#[from] ErrorStack),
+    #[error(transparent)]
+    Unusable(webpki::Error),
+}
 
-impl Trusted {
-    pub fn new(encoded: CertificateDer<'static>) -> Result<Trusted, Error> {
-        let anchor = webpki::anchor_from_trusted_cert(&encoded)?.to_owned();
-        Ok(Trusted { fields: Certificate::new(&encoded)?, anchor, encoded })
+/// What each verification of one peer has in common.
+#[derive(Clone, Copy)]
+struct Trial<'a> {
+    leaf: &'a X509,
+    purpose: X509PurposeId,
+    now: UnixTime,
+}
+
+impl Trial<'_> {
+    /// Returns as much of the chain as was found, from the leaf up, and its first flaw.
+    fn run(
+        self,
+        trusted: &[X509],
+        others: &[X509],
+        lists: &[&X509Crl],
+        flags: X509VerifyFlags,
+    ) -> Result<(Vec<X509>, Result<(), Refusal>), ErrorStack> {
+        let mut rules = X509VerifyParam::new()?;
+        rules.set_flags(flags)?;
+        rules.set_purpose(self.purpose)?;
+        rules.set_auth_level(SECURITY_LEVEL);
+        rules.set_time(self.now.as_secs() as libc::time_t);
+        let (mut store, mut untrusted) = (X509StoreBuilder::new()?, Stack::new()?);
+        store.set_param(&rules)?;
+        trusted.iter().try_for_each(|it| store.add_cert(it.clone()))?;
+        lists.iter().try_for_each(|it| add_list(&mut store, it))?;
+        others.iter().try_for_each(|it| untrusted.push(it.clone()))?;
+        let outcome = X509StoreContext::new()?.init(&store.build(), self.leaf, &untrusted, |it| {
+            let is_sound = it.verify_cert()?;
+            let flaw = Refusal::Flaw { cause: it.error(), height: it.error_depth() as usize };
+            let chain = it.chain().into_iter().flatten().map(ToOwned::to_owned).collect();
+            Ok((chain, is_sound.then_some(()).ok_or(flaw)))
+        });
+        // What it has left in the thread's queue would pass for the cause of a later error.
+        drop(ErrorStack::get());
+        outcome
+    }
+
+    /// Of a chain whose top is trusted, root or not.
+    fn run_along(
+        self,
+        chain: &[X509],
+        lists: &[&X509Crl],
+        flags: X509VerifyFlags,
+    ) -> Result<(), Refusal> {
+        let (below, top) = chain.split_at(chain.len() - 1);
+        self.run(top, below, lists, flags | X509VerifyFlags::PARTIAL_CHAIN)?.1
     }
 }
 
-fn check_dates(certificate: &Certificate, time: UnixTime) -> Result<(), Error> {
-    let [not_before, not_after] =
-        [certificate.not_before, certificate.not_after].map(UnixTime::since_unix_epoch);
-    if time < not_before {
-        Err(Error::CertNotValidYet { time, not_before })
-    } else if time > not_after {
-        Err(Error::CertExpired { time, not_after })
-    } else {
-        Ok(())
+#[allow(unsafe_code, reason = "the bindings take lists only from a file, and only in PEM")]
+fn add_list(store: &mut X509StoreBuilder, list: &X509Crl) -> Result<(), ErrorStack> {
+    unsafe extern "C" {
+        fn X509_STORE_add_crl(
+            store: *mut openssl_sys::X509_STORE,
+            list: *mut openssl_sys::X509_CRL,
+        ) -> c_int;
     }
+    // SAFETY: both are alive, and the store takes a counted reference of its own.
+    let is_added = unsafe { X509_STORE_add_crl(store.as_ptr(), list.as_ptr()) } == 1;
+    is_added.then_some(()).ok_or_else(ErrorStack::get)
 }
 
-/// As in OpenSSL, a top without basic constraints is an authority if it is a root of version 1 or its key is for signing certificates.
-fn check_may_sign(signer: &Certificate, place: Place, peer: Peer) -> Result<(), Error> {
-    let is_for_signing = signer.extension::<KeyUsage>()?.map(|it| it.key_cert_sign());
-    let is_authority = match signer.constraints() {
-        Some(constraints) => constraints.is_authority && is_for_signing.unwrap_or(true),
-        None => {
-            let is_old_root = !signer.has_extensions() && signer.names_itself_as_issuer();
-            place == Place::Top && is_for_signing.unwrap_or(is_old_root)
-        }
-    };
-    let purposes = signer.extension::<ExtendedKeyUsage>()?;
-    let may_sign = is_authority && purposes.is_none_or(|it| it.0.contains(&peer.purpose()));
-    may_sign.then_some(()).ok_or(Error::EndEntityUsedAsCa)
+fn is_signed_by(certificate: &X509, signer: &X509) -> bool {
+    signer.public_key().and_then(|key| certificate.verify(&key)).unwrap_or(false)
 }
 
-impl Peer {
-    fn purpose(self) -> ObjectIdentifier {
-        match self {
-            Peer::Client => ID_KP_CLIENT_AUTH,
-            Peer::Server => ID_KP_SERVER_AUTH,
-        }
-    }
-
-    fn usage(self) -> webpki::KeyUsage {
-        match self {
-            Peer::Client => webpki::KeyUsage::client_auth(),
-            Peer::Server => webpki::KeyUsage::server_auth(),
-        }
-    }
-
-    /// As in OpenSSL.
-    fn may_have(self, usage: KeyUsage) -> bool {
-        usage.digital_signature()
-            || usage.key_agreement()
-            || matches!(self, Peer::Server) && usage.key_encipherment()
-    }
+fn is_root(certificate: &X509) -> bool {
+    (is_marked_as_authority(certificate) || certificate.version() == 0)
+        && certificate.issued(certificate) == X509VerifyResult::OK
+        && is_signed_by(certificate, certificate)
 }
 
-impl Ascent<'_> {
-    fn check_from(&self, anchor: usize) -> Result<(), Error> {
-        let signers = self.shown[1..].iter().chain([&self.authorities.all[anchor].fields]);
-        for (height, (certificate, signer)) in self.shown.iter().zip(signers).enumerate() {
-            let place = if height == 0 { Place::Leaf } else { Place::Shown };
-            if place == Place::Shown {
-                check_may_sign(certificate, place, self.peer)?;
-            }
-            (self.check)(Link { certificate, signer: Some(signer), place })?;
-        }
-        self.climb(anchor, &[])
-    }
+fn has_signed(authority: &X509, list: &X509Crl) -> bool {
+    authority.subject_name().try_cmp(list.issuer_name()).is_ok_and(|it| it.is_eq())
+        && authority.public_key().and_then(|key| list.verify(&key)).unwrap_or(false)
+}
 
-    /// Checks a certificate of the file and all above it. `below` are those of the file that led to it.
-    fn climb(&self, position: usize, below: &[usize]) -> Result<(), Error> {
-        let Authorities { all, signers, .. } = self.authorities;
-        let (certificate, signers) = (&all[position].fields, &signers[position]);
-        let signs_itself = signers.contains(&position);
-        let place = if signs_itself || signers.is_empty() { Place::Top } else { Place::Issuing };
-        check_dates(certificate, self.now)?;
-        // One that is no authority vouches only for itself.
-        if self.path.end_entity().der() != all[position].encoded {
-            check_may_sign(certificate, place, self.peer)?;
-            self.check_constraints(&all[position], below)?;
-        }
-        if place == Place::Top {
-            let signer = signs_itself.then_some(certificate);
-            return (self.check)(Link { certificate, signer, place });
-        }
-        let below = [below, &[position]].concat();
-        let mut verdict = Err(Error::UnknownIssuer);
-        for &signer in signers.iter().filter(|it| !below.contains(it)) {
-            match (self.check)(Link { certificate, signer: Some(&all[signer].fields), place }) {
-                // Where its signature can't be checked, any of them may be its real signer.
-                Err(Error::CertRevoked) => return Err(Error::CertRevoked),
-                link => {
-                    verdict = verdict.or_else(|_| link.and_then(|()| self.climb(signer, &below)))
-                }
-            }
-        }
-        verdict
-    }
-
-    fn check_constraints(&self, authority: &Trusted, below: &[usize]) -> Result<(), Error> {
-        let of_file = below.iter().map(|&it| &self.authorities.all[it].fields);
-        let between =
-            self.shown[1..].iter().chain(of_file).filter(|it| !it.names_itself_as_issuer());
-        let most = authority.fields.constraints().and_then(|it| it.most_below);
-        if most.is_some_and(|most| between.count() > most) {
-            return Err(Error::PathLenConstraintViolated);
-        }
-        // webpki has held the path only to the name constraints of its own anchor.
-        if below.is_empty() || authority.anchor.name_constraints.is_none() {
-            return Ok(());
-        }
-        let name_constraints = authority.fields.constraints_of_hosts()?.map(Into::into);
-        let anchors = [TrustAnchor { name_constraints, ..self.path.anchor().clone() }];
-        let between = Vec::from_iter(self.path.intermediate_certificates().map(|it| it.der()));
-        let (algorithms, usage) = (self.authorities.algorithms.all, self.peer.usage());
-        let leaf = self.path.end_entity();
-        leaf.verify_for_usage(algorithms, &anchors, &between, self.now, usage, None, None).map(drop)
-    }
+/// An earlier time counts as 1970.
+pub fn since_1970(time: &Asn1TimeRef) -> Duration {
+    let span = Asn1Time::from_unix(0).and_then(|start| start.diff(time));
+    let seconds = span.map_or(0, |it| i64::from(it.days) * 86_400 + i64::from(it.secs));
+    Duration::from_secs(seconds.max(0) as u64)
 }
 
 impl Authorities {
-    pub fn new(all: Vec<Trusted>) -> Authorities {
-        let signers_of = |signed: &Trusted| {
-            let has_signed = |&position: &usize| {
-                all[position].fields.authorship_of(&signed.fields.signature)
-                    != Authorship::Disproven
-            };
-            (0..all.len()).filter(has_signed).collect()
-        };
-        let signers = all.iter().map(signers_of).collect();
-        let anchors = all.iter().map(|it| it.anchor.clone()).collect();
-        Authorities { all, anchors, signers, algorithms: algorithms() }
+    #[allow(deprecated, reason = "it lacks post-quantum algorithms, but builds without CMake")]
+    pub fn new(all: Vec<X509>) -> Authorities {
+        let algorithms = crypto::ring::default_provider().signature_verification_algorithms;
+        Authorities { all, algorithms }
     }
 
     pub fn subjects(&self) -> Vec<DistinguishedName> {
-        self.anchors.iter().map(|it| DistinguishedName::in_sequence(&it.subject)).collect()
+        self.all.iter().flat_map(|it| it.subject_name().to_der()).map(Into::into).collect()
     }
 
     /// Since 1970.
     pub fn first_expiry(&self) -> Option<Duration> {
-        self.all.iter().map(|it| it.fields.not_after).min()
+        self.all.iter().map(|it| since_1970(it.not_after())).min()
     }
 
-    pub fn has_author_of(&self, signature: &Signature) -> bool {
-        self.all.iter().any(|it| it.fields.authorship_of(signature) == Authorship::Proven)
-    }
-
-    /// Succeeds if there is one chain of which every link is sound, and passes `check`.
-    pub fn verify(
+    /// Without lists, no revocation is checked.
+    pub fn verify_client(
         &self,
-        peer: Peer,
         leaf: &CertificateDer<'_>,
         shown: &[CertificateDer<'_>],
+        lists: &[X509Crl],
         now: UnixTime,
-        check: &dyn Fn(Link<'_>) -> Result<(), Error>,
     ) -> Result<(), rustls::Error> {
-        let check_path = |path: &VerifiedPath<'_>| {
-            let between = path.intermediate_certificates().map(|it| it.der());
-            let shown = [leaf.clone()].into_iter().chain(between).map(|it| Certificate::new(&it));
-            let shown = &shown.collect::<Result<Vec<_>, _>>()?;
-            let anchor = self.anchors.iter().position(|it| std::ptr::eq(it, path.anchor()));
-            Ascent { authorities: self, peer, now, path, shown, check }
-                .check_from(anchor.expect("a path ends in one of the anchors"))
+        let verify = || {
+            let (parsed, _) = parse_leaf(leaf)?;
+            let trial = Trial { leaf: &parsed, purpose: X509PurposeId::SSL_CLIENT, now };
+            let chain = self.find_chain(trial, shown, !lists.is_empty())?;
+            if is_marked_as_authority(&parsed) {
+                return Err(Refusal::IsAuthority);
+            }
+            if lists.is_empty() { Ok(()) } else { self.check_lists(trial, &chain, lists) }
         };
-        let usage_of_key = EndEntityCert::try_from(leaf).and_then(|it| {
-            let (algorithms, usage) = (self.algorithms.all, peer.usage());
-            it.verify_for_usage(
-                algorithms,
-                &self.anchors,
-                shown,
-                now,
-                usage,
-                None,
-                Some(&check_path),
-            )?;
-            Certificate::new(leaf)?.extension::<KeyUsage>()
-        });
-        if usage_of_key.map_err(certificate_error)?.is_some_and(|it| !peer.may_have(it)) {
-            return Err(CertificateError::Other(OtherError(Arc::new(KeyNotForTls))).into());
-        }
-        Ok(())
+        Ok(verify()?)
     }
+
+    /// Returns one that is sound but for revocations. `is_revocable` says that those will be checked.
+    fn find_chain(
+        &self,
+        trial: Trial<'_>,
+        shown: &[CertificateDer<'_>],
+        is_revocable: bool,
+    ) -> Result<Vec<X509>, Refusal> {
+        let shown = shown.iter().map(|it| X509::from_der(it)).collect::<Result<Vec<_>, _>>()?;
+        let (mut trusted, mut first_refusal) = (self.all.clone(), None);
+        loop {
+            let (chain, mut verdict) =
+                trial.run(&trusted, &shown, &[], X509VerifyFlags::empty())?;
+            // It ends in the file, but in no root. Beside a root, that may be a gap, which would hide a revoked authority.
+            if let Err(Refusal::Flaw { cause, .. }) = verdict
+                && cause.as_raw() == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT
+                && !(is_revocable && self.all.iter().any(is_root))
+            {
+                verdict = trial.run_along(&chain, &[], X509VerifyFlags::empty());
+            }
+            let Err(refusal) = verdict else { return Ok(chain) };
+            // OpenSSL takes the first namesake for the signer, unless the certificate names its signer's key.
+            let stranger =
+                chain.windows(2).find(|it| !is_signed_by(&it[0], &it[1])).map(|it| &it[1]);
+            let refusal = first_refusal.unwrap_or(refusal);
+            let Some(position) = trusted.iter().position(|it| Some(it) == stranger) else {
+                return Err(refusal);
+            };
+            first_refusal = Some(refusal);
+            trusted.remove(position);
+        }
+    }
+
+    fn check_lists(
+        &self,
+        trial: Trial<'_>,
+        chain: &[X509],
+        lists: &[X509Crl],
+    ) -> Result<(), Refusal> {
+        let top = chain.last().expect("it has the leaf");
+        let signer_of_top = self
+            .all
+            .iter()
+            .find(|it| it.issued(top) == X509VerifyResult::OK && is_signed_by(top, it));
+        let signers = chain[1..].iter().map(Some).chain([signer_of_top]);
+        // OpenSSL goes by one list for each link. Where the file lacks the signer, any list in its name counts that is not another's.
+        for (certificate, signer) in chain.iter().zip(signers) {
+            let names_it =
+                |it: &&X509Crl| matches!(it.get_by_cert(certificate), CrlStatus::Revoked(_));
+            let is_signers = |list| match signer {
+                Some(signer) => has_signed(signer, list),
+                None => !self.all.iter().any(|it| has_signed(it, list)),
+            };
+            if lists.iter().filter(names_it).any(is_signers) {
+                return Err(Refusal::Revoked);
+            }
+        }
+        if chain.len() == 1 {
+            return Ok(());
+        }
+        let is_own = |list: &&X509Crl| chain.iter().any(|it| has_signed(it, list));
+        let own = Vec::from_iter(lists.iter().filter(is_own));
+        match trial.run_along(
+            chain,
+            &own,
+            X509VerifyFlags::CRL_CHECK | X509VerifyFlags::CRL_CHECK_ALL,
+        ) {
+            // It goes from the leaf up, and the top needs no list to vouch for it.
+            Err(Refusal::Flaw { height, .. }) if height == chain.len() - 1 => Ok(()),
+            verdict => verdict,
+        }
+    }
+}
+
+/// The handshake's signature is checked by webpki, so that must be able to read it too.
+fn parse_leaf<'a>(leaf: &'a CertificateDer<'a>) -> Result<(X509, EndEntityCert<'a>), Refusal> {
+    let for_handshake = EndEntityCert::try_from(leaf).map_err(|error| match error {
+        webpki::Error::UnsupportedCertVersion => Refusal::OldVersion,
+        other => Refusal::Unusable(other),
+    })?;
+    Ok((X509::from_der(leaf)?, for_handshake))
+}
+
+#[allow(unsafe_code, reason = "the bindings don't show the flags")]
+fn is_marked_as_authority(certificate: &X509) -> bool {
+    // SAFETY: it is alive, and OpenSSL fills its cache of extensions under a lock.
+    let flags = unsafe { openssl_sys::X509_get_extension_flags(certificate.as_ptr()) };
+    flags & openssl_sys::EXFLAG_CA != 0
 }
 
 impl ServerCertVerifier for Authorities {
@@ -270,17 +277,14 @@ impl ServerCertVerifier for Authorities {
         _: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        // OpenSSL marks a certificate that signs itself as an authority's, and webpki takes none of those from a peer.
-        match self.all.iter().position(|it| it.encoded == *leaf) {
-            Some(own) if self.signers[own].contains(&own) => {
-                check_dates(&self.all[own].fields, now).map_err(certificate_error)?;
-            }
-            _ => self.verify(Peer::Server, leaf, shown, now, &|_| Ok(()))?,
-        }
-        EndEntityCert::try_from(leaf)
-            .and_then(|it| it.verify_is_valid_for_subject_name(name))
-            .map(|()| ServerCertVerified::assertion())
-            .map_err(certificate_error)
+        let (parsed, named) = parse_leaf(leaf)?;
+        self.find_chain(
+            Trial { leaf: &parsed, purpose: X509PurposeId::SSL_SERVER, now },
+            shown,
+            false,
+        )?;
+        named.verify_is_valid_for_subject_name(name).map_err(|_| Refusal::OtherName)?;
+        Ok(ServerCertVerified::assertion())
     }
 
     fn verify_tls12_signature(
@@ -307,15 +311,23 @@ impl ServerCertVerifier for Authorities {
 }
 
 /// The variant chooses the alert that the peer gets.
-fn certificate_error(error: Error) -> rustls::Error {
-    rustls::Error::InvalidCertificate(match error {
-        Error::CertExpired { time, not_after } => {
-            CertificateError::ExpiredContext { time, not_after }
-        }
-        Error::CertRevoked => CertificateError::Revoked,
-        Error::UnknownIssuer => CertificateError::UnknownIssuer,
-        other => CertificateError::Other(OtherError(Arc::new(other))),
-    })
+impl From<Refusal> for rustls::Error {
+    fn from(refusal: Refusal) -> rustls::Error {
+        let code = match refusal {
+            Refusal::Flaw { cause, .. } => cause.as_raw(),
+            Refusal::Revoked => X509_V_ERR_CERT_REVOKED,
+            _ => 0,
+        };
+        rustls::Error::InvalidCertificate(match code {
+            X509_V_ERR_CERT_HAS_EXPIRED => CertificateError::Expired,
+            X509_V_ERR_CERT_REVOKED => CertificateError::Revoked,
+            X509_V_ERR_CERT_SIGNATURE_FAILURE => CertificateError::BadSignature,
+            X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY
+            | X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT
+            | X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN => CertificateError::UnknownIssuer,
+            _ => CertificateError::Other(OtherError(Arc::new(refusal))),
+        })
+    }
 }
 
 /// Why a peer's certificate was refused, if that is what ended a handshake. `file` says where the authorities came from.
@@ -324,51 +336,17 @@ pub fn refusal_of_certificate(error: &io::Error, file: &str) -> Option<String> {
         return None;
     };
     Some(match error {
-        CertificateError::Revoked => "it is revoked, or one of its authorities is".to_owned(),
-        CertificateError::ExpiredContext { .. } => {
-            format!("it has expired, or one of its authorities has ({error})")
+        CertificateError::Revoked => Refusal::Revoked.to_string(),
+        CertificateError::Expired => "it has expired, or one of its authorities has".to_owned(),
+        CertificateError::BadSignature => {
+            "its signature is not that of the authority that it names, or its handshake's is not its own".to_owned()
         }
         CertificateError::UnknownIssuer => {
             format!(
                 "no authority in {file} has signed it, or the certificates between were not sent"
             )
         }
-        CertificateError::Other(other) => match other.0.downcast_ref().and_then(in_plain_words) {
-            Some(words) => words.to_owned(),
-            None => other.to_string(),
-        },
+        CertificateError::Other(other) => other.to_string(),
         other => other.to_string(),
-    })
-}
-
-fn in_plain_words(error: &Error) -> Option<&'static str> {
-    Some(match error {
-        Error::CertNotValidYet { .. } => "it is not valid yet, or one of its authorities is not",
-        Error::CrlExpired { .. } => "the revocation lists of one of its authorities have expired",
-        Error::UnknownRevocationStatus => {
-            "one of its authorities has no revocation list that covers it and whose signature can be verified"
-        }
-        Error::IssuerNotCrlSigner => "the keyUsage of one of its authorities lacks cRLSign",
-        Error::UnsupportedCertVersion => {
-            "it is not of X.509 version 3; sign it again with an extension, such as basicConstraints or subjectAltName"
-        }
-        Error::CaUsedAsEndEntity => {
-            "it is marked as an authority's; sign it again with basicConstraints=CA:false"
-        }
-        Error::EndEntityUsedAsCa => {
-            "its signer is not marked as an authority for such certificates"
-        }
-        Error::PathLenConstraintViolated => {
-            "its chain is longer than one of its authorities allows"
-        }
-        Error::CertNotValidForName(_) => "its subjectAltName lacks the name that was called",
-        Error::UnsupportedSignatureAlgorithmContext(_)
-        | Error::UnsupportedSignatureAlgorithmForPublicKeyContext(_) => {
-            "it is signed with SHA-1, or a key in its chain is not RSA, P-256, P-384 or Ed25519"
-        }
-        Error::InvalidSignatureForPublicKey => {
-            "its signature is not that of the authority that it names, or an RSA key has under 2048 bits"
-        }
-        _ => return None,
     })
 }

@@ -11,7 +11,6 @@
 
 mod addresses;
 pub mod authorities;
-pub mod certificate;
 mod clock;
 pub mod congestion;
 mod connect;

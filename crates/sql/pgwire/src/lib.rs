@@ -8,6 +8,7 @@ mod confirmation;
 mod congestion;
 mod connection;
 mod demands;
+mod der;
 mod door;
 mod encryption;
 mod frontend;

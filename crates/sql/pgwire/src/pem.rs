@@ -4,11 +4,11 @@ use std::path::Path;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tidepool_net::certificate::{der_element, der_elements};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 
 use crate::SetupError;
+use crate::der::{der_element, der_elements};
 
 const PKCS12_VERSION: &[u8] = &[3];
 

@@ -142,7 +142,7 @@ pub enum SetupError {
     Unreadable { path: PathBuf, cause: String },
     #[error("the TLS certificate and key cannot be used: {0}")]
     Unusable(#[from] rustls::Error),
-    #[error("{} has a list of revoked certificates that is damaged, or not of version 2 (OpenSSL needs `crlnumber` for that): {cause}", path.display())]
+    #[error("{} has a list of revoked certificates that is damaged: {cause}", path.display())]
     Revocations { path: PathBuf, cause: String },
     #[error(transparent)]
     Password(#[from] tidepool_net::SecretError),

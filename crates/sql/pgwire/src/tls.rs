@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use openssl::x509::X509;
 use parking_lot::Mutex;
 use ring::digest;
 use rustls::ServerConfig;
@@ -14,12 +15,12 @@ use rustls::server::{
     ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
 };
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use tidepool_net::authorities::{Authorities, Trusted};
-use tidepool_net::certificate::{der_element, der_elements};
+use tidepool_net::authorities::Authorities;
 use x509_cert::Certificate;
 use x509_cert::der::{Decode, Encode};
 use x509_cert::time::Validity;
 
+use crate::der::{der_element, der_elements};
 use crate::revocations::ClientVerifier;
 use crate::{ClientOptions, SetupError, pem};
 
@@ -173,7 +174,8 @@ fn read_verifier(options: &ClientOptions) -> Result<Option<Arc<ClientVerifier>>,
 }
 
 pub fn read_authorities(path: &Path) -> Result<Authorities, SetupError> {
-    let all: Result<Vec<_>, _> = pem::certificates(path)?.into_iter().map(Trusted::new).collect();
+    let all: Result<Vec<_>, _> =
+        pem::certificates(path)?.iter().map(|it| X509::from_der(it)).collect();
     let damaged =
         |error| pem::unreadable(path, format!("a certificate in it is malformed: {error}"));
     Ok(Authorities::new(all.map_err(damaged)?))

@@ -285,7 +285,7 @@ fn only_a_trusted_server_is_asked_and_the_files_are_read_again() {
     let logs = logs_of(&cluster);
     for cause in [
         "subjectAltName lacks the name",
-        "its signature is not that of",
+        "no authority in --ldap-ca has signed it",
         "the bind as ldapbinddn failed",
     ] {
         assert!(logs.contains(cause), "{logs}");

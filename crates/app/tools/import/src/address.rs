@@ -3,13 +3,14 @@
 use std::process::Command;
 use std::sync::Arc;
 
+use openssl::x509::X509;
 use postgres::config::{Host, SslMode, TargetSessionAttrs};
 use postgres::{Client, Config};
 use rustls::ClientConfig;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tidepool_net::authorities::{Authorities, Trusted};
+use tidepool_net::authorities::Authorities;
 use tidepool_pgclient::tls_config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -217,7 +218,7 @@ fn trusted_roots(file: Option<&str>) -> Result<Arc<dyn ServerCertVerifier>, Stri
             .and_then(Iterator::collect)
             .map_err(|error| format!("cannot read {path}: {error}"))?,
     };
-    let readable = Vec::from_iter(certificates.into_iter().flat_map(Trusted::new));
+    let readable = Vec::from_iter(certificates.iter().flat_map(|it| X509::from_der(it)));
     Ok(Arc::new(Authorities::new(readable)))
 }
 

@@ -290,3 +290,77 @@ fn a_key_that_is_only_for_encrypting_logs_no_one_in() {
         [true, false]
     );
 }
+
+#[test]
+fn a_revoked_authoritys_earlier_certificate_does_not_stand_in_for_it() {
+    let root = &party("root", 1, None, SOUND);
+    let earlier = &party("issuing", 2, Some(root), SOUND);
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "issuing");
+    (params.is_ca, params.serial_number) =
+        (IsCa::Ca(BasicConstraints::Unconstrained), Some(3.into()));
+    let key = KeyPair::from_pem(&earlier.key().serialize_pem()).unwrap();
+    let issuing = &Party::signed_by(params, key, root).unwrap();
+    let client = &party("tidepool", 4, Some(issuing), LEAF);
+    let admitted = |revoked| {
+        admits(
+            &[root, issuing],
+            &[list_of(root, revoked), list_of(issuing, &[])],
+            &[client, earlier],
+        )
+    };
+    assert_eq!([admitted(&[]), admitted(&[3])], [true, false]);
+}
+
+#[test]
+fn a_gap_in_the_file_hides_no_revoked_authority() {
+    let root = &party("root", 1, None, SOUND);
+    let middle = &party("middle", 2, Some(root), SOUND);
+    let issuing = &party("issuing", 3, Some(middle), SOUND);
+    let client = &party("tidepool", 4, Some(issuing), LEAF);
+    let lists = |revoked| [list_of(root, revoked), list_of(middle, &[]), list_of(issuing, &[])];
+    assert!(admits(&[root, middle, issuing], &lists(&[]), &[client]));
+    assert!(admits(&[middle, issuing], &lists(&[]), &[client]));
+    for shown in [&[client][..], &[client, issuing, middle]] {
+        assert!(!admits(&[root, issuing], &lists(&[2]), shown));
+        assert!(!admits(&[middle, issuing], &lists(&[2]), shown));
+    }
+}
+
+#[test]
+fn constraints_on_directory_names_and_addresses_of_mail_are_kept() {
+    let constrained: Change = |it| {
+        let mut bank = rcgen::DistinguishedName::new();
+        bank.push(DnType::OrganizationName, "bank");
+        let permitted_subtrees = vec![
+            GeneralSubtree::DirectoryName(bank),
+            GeneralSubtree::Rfc822Name("bank.test".into()),
+        ];
+        it.name_constraints =
+            Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+    };
+    fn place(params: &mut CertificateParams, organization: &str, name: &str, mail: &str) {
+        params.distinguished_name = rcgen::DistinguishedName::new();
+        params.distinguished_name.push(DnType::OrganizationName, organization);
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.subject_alt_names = vec![SanType::Rfc822Name(mail.try_into().unwrap())];
+    }
+    let root = &party("root", 1, None, constrained);
+    let issuing = &party("", 2, Some(root), |it| place(it, "bank", "issuing", "a@bank.test"));
+    let clients: [Change; 3] = [
+        |it| (LEAF(it), place(it, "bank", "tidepool", "a@bank.test")).0,
+        |it| (LEAF(it), place(it, "other", "tidepool", "a@bank.test")).0,
+        |it| (LEAF(it), place(it, "bank", "tidepool", "a@other.test")).0,
+    ];
+    let admitted = |it| admits(&[root, issuing], &[], &[&party("", 3, Some(issuing), it)]);
+    assert_eq!(clients.map(admitted), [true, false, false]);
+}
+
+#[test]
+fn an_authority_may_have_a_purpose_with_a_long_number() {
+    let long_purpose: Change = |it| {
+        let long = ExtendedKeyUsagePurpose::Other(vec![2, 25, u64::MAX]);
+        it.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth, long];
+    };
+    assert_eq!(admissions(long_purpose, long_purpose), [true; 3]);
+}

@@ -127,10 +127,14 @@ fn a_revocation_needs_no_restart_and_outlasts_a_damaged_file() {
 }
 
 #[test]
-fn a_list_of_version_1_is_refused_with_the_remedy() {
+fn a_list_of_version_1_vouches_and_revokes() {
     let bank = Authority::default();
-    let refusal = Server::new(&bank.options(&bank.ca("-name v1 -gencrl"))).err().unwrap();
-    assert!(refusal.to_string().contains("crlnumber"), "{refusal}");
+    bank.issue("tidepool", EXTENSIONS);
+    let server = TestServer::with(bank.options(&bank.ca("-name v1 -gencrl")));
+    assert!(bank.logs_in(&server, CERTIFIED));
+    bank.ca("-revoke tidepool.crt");
+    bank.write("lists", &bank.ca("-name v1 -gencrl"));
+    assert!(!bank.logs_in(&server, CERTIFIED));
 }
 
 #[test]
