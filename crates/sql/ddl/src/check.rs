@@ -33,6 +33,7 @@ impl Ddl<'_> {
                 )));
             }
         }
+        self.audit_indexes(&table, &Vec::from_iter(table.indexes.iter().map(|it| it.id))).await?;
         let layout = self.layout_of(&table)?;
         if let Some(name) = self.part_that_follows_styles(&table) {
             return Ok(Some(format!(

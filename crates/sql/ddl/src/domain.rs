@@ -187,6 +187,7 @@ impl Ddl<'_> {
         let test = self.compile_to_run(&domain.as_table(), text, Purpose::Check, &Type::Bool)?;
         for table in self.catalog().tables() {
             for position in columns_of(table, domain.id) {
+                self.audit_columns(table, &[position]).await?;
                 let mut rows = self.rows_of(table);
                 while let Some(values) = rows.next_combination(&[position]).await? {
                     let value = std::slice::from_ref(&values[usize::from(position)]);

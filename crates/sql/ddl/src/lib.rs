@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod analyze;
+mod audit;
 mod bulk;
 mod check;
 mod checksums;

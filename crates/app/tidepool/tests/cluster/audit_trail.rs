@@ -134,6 +134,55 @@ fn no_way_to_a_watched_column_goes_unrecorded() {
 }
 
 #[test]
+fn definitions_that_look_at_a_watched_column_are_recorded() {
+    let mut site = Audited::with(
+        "GRANT CREATE ON SCHEMA public TO clerk; SET ROLE clerk; CREATE DOMAIN secret AS int;
+         CREATE TABLE own (id int, pin secret, uses int); INSERT INTO own VALUES (1, 1234, 0);
+         CREATE TABLE guesses (n int PRIMARY KEY); INSERT INTO guesses VALUES (1234);
+         CREATE TABLE ranges (id int, pin secret, uses bigint) PARTITION BY RANGE (pin); GRANT SELECT (pin) ON own TO auditor;
+         RESET ROLE; ALTER DATABASE tidepool SET pgaudit.role = auditor",
+    );
+    let mut is_recorded = |sql: &str| {
+        let records = site.records_of(sql);
+        records
+            .iter()
+            .any(|it| it.starts_with("OBJECT") && it.contains(",READ,SELECT,TABLE,public.own,"))
+    };
+    for unwatched in [
+        "ALTER TABLE own ADD CHECK (uses >= 0)",
+        "CREATE INDEX ON own ((uses + 1))",
+        "ALTER TABLE own ALTER uses TYPE bigint",
+        "ALTER TABLE own ADD CONSTRAINT later CHECK (pin > 0) NOT VALID",
+    ] {
+        assert!(!is_recorded(unwatched), "{unwatched}");
+    }
+    for watched in [
+        "ALTER TABLE own ADD CHECK (pin <> 1)",
+        "ALTER TABLE own VALIDATE CONSTRAINT later",
+        "ALTER TABLE own ALTER pin SET NOT NULL",
+        "ALTER TABLE own ADD twin int GENERATED ALWAYS AS (pin) STORED",
+        "ALTER TABLE own ALTER uses TYPE int USING pin",
+        "ALTER TABLE own ALTER uses TYPE int USING length(own::text)",
+        "ALTER TABLE own ADD PRIMARY KEY (pin)",
+        "ALTER TABLE own ADD EXCLUDE (pin WITH =)",
+        "ALTER TABLE own ADD FOREIGN KEY (pin) REFERENCES guesses",
+        "ALTER TABLE ranges ATTACH PARTITION own FOR VALUES FROM (0) TO (5000)",
+        "ALTER DOMAIN secret ADD CHECK (VALUE > 0)",
+        "CREATE INDEX ON own ((1 / pin))",
+        "CREATE INDEX ON own (id) WHERE pin > 5",
+    ] {
+        assert!(is_recorded(&format!("BEGIN; {watched}; ROLLBACK")), "{watched}");
+    }
+    for watched in [
+        "CREATE UNIQUE INDEX CONCURRENTLY ON own (pin)",
+        "REINDEX TABLE own",
+        "ALTER TABLE guesses ADD FOREIGN KEY (n) REFERENCES own (pin)",
+    ] {
+        assert!(is_recorded(watched), "{watched}");
+    }
+}
+
+#[test]
 fn a_cascade_into_a_watched_table_is_recorded_once() {
     let mut site = Audited::with(
         "CREATE TABLE charges (card int REFERENCES cards ON DELETE CASCADE ON UPDATE SET NULL);

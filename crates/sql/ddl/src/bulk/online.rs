@@ -172,7 +172,11 @@ impl Ddl<'_> {
         })
         .await?;
         self.outwait(table.writers_lock()).await?;
-        let owner = self.session.cache().current().await?.table(table).map(|it| it.access.owner);
+        let found = self.session.cache().current().await?.table(table).cloned();
+        if let Some(found) = &found {
+            self.audit_indexes(found, &[index]).await?;
+        }
+        let owner = found.map(|it| it.access.owner);
         let filling = async |ddl: &mut Self| {
             let shown = IndexProgress::start(table, index, true);
             let mut progress =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidepool_catalog::{ColumnDefault, ObjectId, Table};
-use tidepool_query::{Expression, IndexProgress, TableLayout};
+use tidepool_query::{Expression, IndexProgress, Purpose, TableLayout};
 use tidepool_types::{Result, SqlError, SqlState, Value, sql_error};
 
 use super::filler::{Activity, Filler, Runs, index_entries, whole_row};
@@ -63,7 +63,35 @@ impl Ddl<'_> {
         }
         self.host.debug(format_args!("rewriting table \"{}\"", table.name));
         let layout = self.layout_for_rewriting(&table, &conversion)?;
+        self.audit_columns(old, &self.columns_of_rewrite(old, layout.table(), &conversion)).await?;
         self.fill_trees((old, table), layout, Recipe::Rows(conversion), None).await
+    }
+
+    /// The columns of `old` that a rewrite does more with than to copy them. `table` has only the checks that it tries.
+    fn columns_of_rewrite(&self, old: &Table, table: &Table, conversion: &Conversion) -> Vec<u16> {
+        let mut columns = Vec::new();
+        if table.key_columns() != old.key_columns() {
+            columns.extend(table.key_columns());
+        }
+        columns.extend(table.indexes.iter().flat_map(|it| self.columns_of_index(table, it)));
+        for check in &table.checks {
+            columns.extend(self.columns_in(table, &check.expression, Purpose::Check));
+        }
+        for column in &table.columns {
+            if let Some(ColumnDefault::Generated(text)) = &column.default {
+                columns.extend(self.columns_in(table, text, Purpose::Generated));
+            }
+        }
+        match conversion {
+            Conversion::Expressions(all) => {
+                columns.extend(all.iter().flat_map(|it| crate::audit::columns_used(old, &it.1)))
+            }
+            Conversion::Rearranged(sources) => {
+                columns = columns.iter().filter_map(|&at| sources[usize::from(at)]).collect()
+            }
+            Conversion::None | Conversion::Default(_) => {}
+        }
+        columns
     }
 
     /// Fills the empty trees that a recipe makes, and stores the definition.
@@ -142,6 +170,7 @@ impl Ddl<'_> {
             self.session.put(table);
             return Ok(());
         }
+        self.audit_indexes(&table, built).await?;
         let layout = self.layout_of(&table)?;
         let positions: Vec<usize> =
             (0..table.indexes.len()).filter(|&at| built.contains(&table.indexes[at].id)).collect();

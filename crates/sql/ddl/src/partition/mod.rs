@@ -194,6 +194,7 @@ impl Ddl<'_> {
             if is_proved(&layout) {
                 continue;
             }
+            self.audit_columns(&table, &self.columns_of_bounds(&table)).await?;
             let mut rows = self.rows_of(&table);
             while let Some((_, values)) = rows.next().await? {
                 if !layout.admits(self.host, values).await? {
@@ -246,6 +247,7 @@ impl Ddl<'_> {
         for (child, key) in catalog.references_into(parent.id) {
             let child = self.lock_table(child.id, Excluded::Writers).await?;
             let parents = Parents::new(&child, key, self.table(key.parent)?);
+            self.audit_foreign_key(&child, key).await?;
             parents.refuse_any_in(self, self.rows_of(&child), &leaving).await.map_err(
                 |mut error| {
                     if error.constraint.is_some() {

@@ -305,6 +305,7 @@ impl Ddl<'_> {
             || self.value_in_all_rows(&table, position).is_some_and(|it| !it.is_null())
             || self.checks_rule_out_null(&table, position)?;
         if !is_known {
+            self.audit_columns(&table, &[position]).await?;
             let mut rows = self.rows_of(&table);
             while let Some(values) = rows.next_combination(&[position]).await? {
                 if values[usize::from(position)].is_null() {

@@ -262,6 +262,7 @@ impl Ddl<'_> {
     /// The same for a foreign key.
     pub async fn validate_old_key(&mut self, table: &Table, key: &ForeignKey) -> Result<()> {
         self.rely_on_rows_of(key.parent).await?;
+        self.audit_foreign_key(table, key).await?;
         let view = self.transaction.latest_view();
         view.snapshot().await?;
         // The snapshot may have a partition that is younger than those.
@@ -288,6 +289,7 @@ impl Ddl<'_> {
         mut rows: crate::bulk::TableRows,
     ) -> Result<()> {
         let test = self.compile_to_run(table, &check.expression, Purpose::Check, &Type::Bool)?;
+        self.audit_columns(table, &crate::audit::columns_used(table, &test)).await?;
         while let Some((_, values)) = rows.next().await? {
             let outcome = match test.evaluate_now(values, self.host.context())? {
                 Some(outcome) => outcome,
@@ -421,6 +423,7 @@ impl Ddl<'_> {
         }
         let parents =
             Parents::new(table, key, self.lock_table(key.parent, Excluded::Writers).await?);
+        self.audit_foreign_key(table, key).await?;
         parents.read_all(self, self.rows_of(table), None).await
     }
 

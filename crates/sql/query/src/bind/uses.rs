@@ -22,6 +22,8 @@ pub enum Reach {
     Cascade,
     /// `pg_stats` shows some of its values.
     Statistics,
+    /// DDL tries or copies its values, and an error or a function may tell of them.
+    Definition,
 }
 
 impl RelationUse {

@@ -271,7 +271,7 @@ impl Session {
             return self.clearance();
         }
         let mut objects = targets(&policy, &self.catalog.last_seen(), uses);
-        let (class, command) = if reach == Reach::Statistics {
+        let (class, command) = if matches!(reach, Reach::Statistics | Reach::Definition) {
             objects.iter_mut().for_each(|it| it.is_indirect = true);
             (Class::Read, "SELECT")
         } else {
