@@ -37,6 +37,9 @@ pub struct Role {
     pub vouched_settings: Vec<(Option<ObjectId>, String)>,
     /// Only release 0.6 reads it.
     pub is_since_hidden_constants: bool,
+    /// The temporary objects that REASSIGN OWNED has given it, whatever owner their own definitions name.
+    #[serde(with = "tidepool_types::stored_form::omitted")]
+    pub heirlooms: Vec<crate::Heirloom>,
 }
 
 impl Role {
@@ -61,6 +64,7 @@ impl Role {
             comment: None,
             vouched_settings: Vec::new(),
             is_since_hidden_constants: true,
+            heirlooms: Vec::new(),
         }
     }
 }

@@ -129,7 +129,7 @@ pub use table::{
 };
 pub use table_locks::RowUse;
 pub use table_locks::hashed_lock;
-pub use temporary::Mender;
+pub use temporary::{Heirloom, Mender};
 pub use transaction_ids::{keys_of_transaction_ids, skip_transaction_ids};
 pub use turns::Turns;
 pub use type_links::{linked, row_type};

@@ -114,6 +114,7 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
                 &view.written_options,
             ))))
         }
+        Some(Object::Role(role)) if !role.heirlooms.is_empty() => Some(encode(&role.heirlooms)),
         _ => None,
     };
     let fields = [Field::Integer(FORMAT), Field::Bytes(&definition)];
@@ -199,6 +200,10 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
             match (&mut object, fields.next()) {
                 (Some(Object::Function(it)), _) => std::sync::Arc::make_mut(it).is_original = flag,
                 (Some(Object::Sequence(it)), _) => std::sync::Arc::make_mut(it).unlogged = flag,
+                (Some(Object::Role(role)), Some(Field::Bytes(annex))) => {
+                    std::sync::Arc::make_mut(role).heirlooms =
+                        postcard::from_bytes(annex).map_err(|_| unreadable())?
+                }
                 (Some(Object::View(view)), Some(Field::Bytes(annex))) => {
                     let view = std::sync::Arc::make_mut(view);
                     Stored((view.triggers, view.options.security_barrier, view.written_options)) =

@@ -15,15 +15,15 @@ use crate::syntax::{cascades, each, required};
 impl Ddl<'_> {
     pub async fn reassign_owned(&mut self, statement: &ast::ReassignOwnedStmt) -> Result<()> {
         let heir = required(&statement.newrole)?;
-        if !self.catalog().acts_as(self.role, self.role_for(heir).await?) {
+        let heir_id = self.role_for(heir).await?;
+        if !self.catalog().acts_as(self.role, heir_id) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
         }
-        for id in
-            self.close_owned_by(&self.roles_acted_as(&statement.roles).await?, |_| true).await?
-        {
+        let roles = self.roles_acted_as(&statement.roles).await?;
+        for id in self.close_owned_by(&roles, |_| true).await? {
             self.change_owner(id, heir).await?;
         }
-        Ok(())
+        self.session.reassign_others(&self.transaction, &roles, heir_id).await
     }
 
     pub async fn drop_owned(&mut self, statement: &ast::DropOwnedStmt) -> Result<()> {

@@ -324,6 +324,9 @@ impl Ddl<'_> {
         }
         for id in catalog.sequences_owned_by(id).map(|sequence| sequence.id).chain([id]) {
             let mut object = self.close(id).await?;
+            if object.is_temporary() {
+                self.session.forget_heir(&self.transaction, id).await?;
+            }
             object.set_owner(owner);
             self.session.put(object);
         }

@@ -310,3 +310,38 @@ fn the_console_takes_no_password_where_a_certificate_is_demanded() {
     cluster.wait_until_ready("node0");
     assert!(log_in().contains(" 401 "));
 }
+
+#[test]
+fn reassigning_reaches_the_temporary_objects_of_other_connections() {
+    let cluster = start("--nodes 2");
+    let (admin, user) = (&mut cluster.connect(0), &mut cluster.connect(1));
+    rows(
+        admin,
+        "CREATE ROLE leaver; CREATE ROLE heir; CREATE ROLE last; CREATE TYPE mood AS ENUM ('ok')",
+    );
+    rows(
+        user,
+        "SET ROLE leaver; CREATE TEMP TABLE notes (id serial, m mood); CREATE TEMP VIEW seen AS TABLE notes",
+    );
+    rows(user, "INSERT INTO notes DEFAULT VALUES; RESET ROLE");
+    let owners = "SELECT DISTINCT relowner::regrole::text FROM pg_class WHERE relpersistence = 't'";
+    rows(admin, "BEGIN; REASSIGN OWNED BY leaver TO heir; ROLLBACK");
+    assert_eq!(rows(user, owners), ["leaver"]);
+    rows(admin, "REASSIGN OWNED BY leaver TO heir");
+    assert_eq!(rows(user, owners), ["heir"]);
+    assert_eq!(sqlstate(user, "SET ROLE leaver; TABLE notes"), "42501");
+    assert_eq!(sqlstate(admin, "DROP ROLE heir"), "2BP01");
+
+    // Its own word is later, and so counts.
+    rows(user, "ALTER TABLE notes OWNER TO leaver; ALTER VIEW seen OWNER TO leaver");
+    assert_eq!(rows(user, owners), ["leaver"]);
+    rows(admin, "REASSIGN OWNED BY leaver TO heir; DROP ROLE leaver");
+    rows(admin, "REASSIGN OWNED BY heir TO last; DROP ROLE heir");
+    assert_eq!(sqlstate(admin, "DROP TYPE mood"), "2BP01");
+    assert_eq!(rows(user, owners), ["last"]);
+    assert_eq!(
+        rows(user, "SET ROLE last; INSERT INTO notes DEFAULT VALUES; SELECT id FROM seen"),
+        ["1", "2"]
+    );
+    assert_eq!(sqlstate(admin, "DROP ROLE last"), "2BP01");
+}

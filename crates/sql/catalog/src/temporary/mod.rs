@@ -1,5 +1,6 @@
 //! Temporary objects. README.md says how they differ from others.
 
+mod heirlooms;
 pub(crate) mod register;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use tidepool_txn::{EngineError, Transaction};
 use tidepool_types::{EnumLabel, sql_error};
 use tidepool_types::{Result, SqlError};
 
+pub use self::heirlooms::Heirloom;
 use crate::{
     Catalog, CatalogSession, Grantable, Object, ObjectId, OnCommit, Privileges, Returns, Schema,
     Table,
@@ -66,7 +68,7 @@ impl Temporary {
             _ if self.objects.is_empty() => committed,
             Some((base, overlaid)) if *base == committed.edition() && !may_mend => overlaid.clone(),
             _ => {
-                let own = self.objects.iter().map(|(&id, object)| (id, Some(object.clone())));
+                let own = self.as_owned_in(&committed).into_iter().map(|(id, it)| (id, Some(it)));
                 let mut overlaid = committed.overlaid(own.collect());
                 overlaid.stale = self.stale_in(&committed);
                 let overlaid = Arc::new(overlaid);
@@ -77,14 +79,26 @@ impl Temporary {
         }
     }
 
+    /// Its objects, with the owners that REASSIGN OWNED has given them.
+    fn as_owned_in(&self, committed: &Catalog) -> BTreeMap<ObjectId, Object> {
+        let mut objects = self.objects.clone();
+        for (heirloom, heir) in committed.heirlooms() {
+            if Some(heirloom.registrant) == self.registrant {
+                objects.entry(heirloom.object).and_modify(|it| it.set_owner(heir));
+            }
+        }
+        objects
+    }
+
     /// What can't be mended stays stale.
     fn mend(&mut self, committed: &Catalog) {
         let stale = Vec::from_iter(self.stale_in(committed));
         let Some(mender) = self.mender.as_ref().filter(|_| !stale.is_empty()) else { return };
         let put = |object: &Object| (object.id(), Some(object.clone()));
         let grounds = stale.iter().flat_map(|id| &self.grounds[id]);
-        let before = with_old_grounds(committed, grounds, self.objects.values());
-        let after = committed.with(self.objects.values().map(put));
+        let objects = self.as_owned_in(committed);
+        let before = with_old_grounds(committed, grounds, objects.values());
+        let after = committed.with(objects.values().map(put));
         let (Some(changes), Some(keeper)) = (mender(before, after.clone(), &stale), self.keeper)
         else {
             return;

@@ -21,7 +21,7 @@ use tidepool_base::{Change, Field, Incarnation, Key, KeyRange, Row, TreeId};
 use tidepool_txn::{Engine, EngineError, Premise, RowKey, Transaction, Write};
 use tidepool_types::Result;
 
-use super::{lasting_grounds, with_old_grounds};
+use super::{Heirloom, lasting_grounds, with_old_grounds};
 use crate::stored::{self, TEMPORARY_OBJECTS};
 use crate::{Catalog, CatalogSession, Errand, Object, ObjectId};
 
@@ -31,7 +31,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Entry {
     key: Key,
-    database: ObjectId,
+    pub(super) database: ObjectId,
     grounds: Vec<ObjectId>,
     definition: Row,
     /// The grounds as its texts spell them. Its connection respells those only when it next works.
@@ -51,7 +51,16 @@ impl Entry {
         TreeId(self.key.first_chunk().copied().map_or(0, u64::from_be_bytes))
     }
 
-    fn is_owned_by(&self, role: ObjectId) -> bool {
+    pub(super) fn heirloom(&self) -> Heirloom {
+        let object = ObjectId(self.key.last_chunk().copied().map_or(0, u32::from_be_bytes));
+        Heirloom { registrant: self.registrant(), object }
+    }
+
+    pub(super) fn is_owned_by(&self, catalog: &Catalog, role: ObjectId) -> bool {
+        catalog.heir_of(self.heirloom()).map_or_else(|| self.names_as_owner(role), |it| it == role)
+    }
+
+    fn names_as_owner(&self, role: ObjectId) -> bool {
         self.grounds.contains(&role)
             && self.object().is_ok_and(|it| it.access().is_some_and(|it| it.owner == role))
     }
@@ -233,8 +242,13 @@ impl CatalogSession {
         let catalog = self.last_seen();
         // One that has lost a ground has gone with it, though its connection has yet to notice.
         let is_live = |entry: &&Entry| {
+            let is_former_owner =
+                |id| entry.names_as_owner(id) && catalog.heir_of(entry.heirloom()).is_some();
             entry.database == catalog.own_database()
-                && entry.grounds.iter().all(|&id| catalog.object(id).is_some())
+                && entry
+                    .grounds
+                    .iter()
+                    .all(|&id| catalog.object(id).is_some() || is_former_owner(id))
         };
         let is_wanted = |it: &Entry| is_live(&it) && it.grounds.iter().any(|id| ids.contains(id));
         let (entries, mut catalogs) = (self.others(transaction, is_wanted).await?, Vec::new());
@@ -268,15 +282,20 @@ impl CatalogSession {
         transaction: &Transaction,
         role: ObjectId,
     ) -> Result<Vec<Object>> {
-        let entries = self.others(transaction, |entry| entry.is_owned_by(role)).await?;
-        entries.iter().filter(|entry| entry.is_owned_by(role)).map(Entry::object).collect()
+        let catalog = self.last_seen();
+        let entries = self.others(transaction, |entry| entry.is_owned_by(&catalog, role)).await?;
+        entries
+            .iter()
+            .filter(|entry| entry.is_owned_by(&catalog, role))
+            .map(Entry::object)
+            .collect()
     }
 
     /// Lets these roles be dropped in spite of their temporary objects in this database, which then go too.
     pub async fn disown_others(&self, transaction: &Transaction, roles: &[ObjectId]) -> Result<()> {
         for entry in entries(&self.cache.engine).await? {
             if entry.database == self.cache.database
-                && roles.iter().any(|&it| entry.is_owned_by(it))
+                && roles.iter().any(|&it| entry.is_owned_by(&self.last_seen(), it))
             {
                 transaction.delete(&RowKey { tree: TEMPORARY_OBJECTS, key: entry.key })?;
             }
