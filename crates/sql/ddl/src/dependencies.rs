@@ -159,8 +159,9 @@ impl Dependencies {
                     table.columns[0].default =
                         domain.default.clone().map(ColumnDefault::Expression);
                     self.users_in_table(&table, id, &mut users);
-                    // What a table would lose as a column, a domain is.
-                    users.extract_if(.., |part| *part == Part::Column(domain.id, 0)).count() > 0
+                    // What a table would lose as a column or as its default, a domain is.
+                    let whole = [Part::Column(domain.id, 0), Part::Default(domain.id, 0)];
+                    users.extract_if(.., |part| whole.contains(part)).count() > 0
                 }
                 Object::Function(function) => {
                     function.parameters.iter().any(|parameter| {

@@ -46,7 +46,7 @@ pub use boxed::shape::ShapeKind;
 pub use boxed::{Boxed, Snapshot};
 pub use builtin::collation::check_locale;
 pub use builtin::hash::{is_hashable_for_partitions, partition_hash};
-pub use builtin::listed_functions;
+pub use builtin::{listed_functions, listed_operators};
 pub use cast::{Cast, CastContext};
 pub use context::{Context, FIRST_DEFINED_OID, ObjectNames};
 pub use datetime::{

@@ -113,3 +113,5 @@ UPDATE far SET high[2147483647] = 1;
 UPDATE far SET none[2147483646:2147483647] = '{1,2}';
 DO $$ DECLARE a int[] := '[2147483645:2147483645]={1}'; BEGIN a := a || 1; a := a || 1; END $$;
 DO $$ DECLARE a int[]; BEGIN a[2147483647] := 1; END $$;
+CREATE TABLE both_kinds (a int, b int GENERATED ALWAYS AS (a + 1) VIRTUAL, c int GENERATED ALWAYS AS (a + 2) STORED);
+SELECT attname, attgenerated FROM pg_attribute WHERE attrelid = 'both_kinds'::regclass AND attnum > 0 ORDER BY attnum;

@@ -78,3 +78,25 @@ PREPARE add_left (int) AS INSERT INTO lefts (k) VALUES ($1);
 DO $$ BEGIN EXECUTE 'EXPLAIN EXECUTE add_left (5)'; EXECUTE 'EXPLAIN ANALYZE EXECUTE add_left (6)'; END $$;
 SELECT k FROM lefts ORDER BY k;
 EXPLAIN EXECUTE missing;
+
+-- A volatile operand is evaluated for each test that it is copied into.
+CREATE SEQUENCE repeated;
+SELECT nextval('repeated') BETWEEN 0 AND 1, currval('repeated');
+SELECT nextval('repeated') NOT BETWEEN 0 AND 100, currval('repeated');
+SELECT nextval('repeated') BETWEEN 100 AND 200, currval('repeated');
+SELECT nextval('repeated') BETWEEN SYMMETRIC 100 AND 0, currval('repeated');
+SELECT 5 BETWEEN SYMMETRIC nextval('repeated') AND a, currval('repeated') FROM (VALUES (0), (0)) v (a);
+SELECT (SELECT nextval('repeated')) BETWEEN 0 AND 100, currval('repeated');
+SELECT nextval('repeated') IN (a, b, -1, -2), currval('repeated') FROM (VALUES (0, 0), (0, 0)) v (a, b);
+SELECT nextval('repeated') NOT IN (-1, -2), currval('repeated');
+-- A domain goes with what its default needs.
+CREATE FUNCTION first_value_of_domain() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE DOMAIN with_a_call AS int DEFAULT first_value_of_domain();
+CREATE DOMAIN with_a_sequence AS bigint DEFAULT nextval('repeated');
+CREATE TABLE of_domains (a int, b with_a_call, c with_a_sequence);
+DROP FUNCTION first_value_of_domain;
+DROP FUNCTION first_value_of_domain CASCADE;
+DROP SEQUENCE repeated CASCADE;
+SELECT * FROM of_domains;
+SELECT to_regtype('with_a_call'), to_regtype('with_a_sequence');
+SELECT oprname, oprkind, oprleft::regtype, oprresult::regtype FROM pg_operator WHERE oprname IN ('-', '<') AND oprright = 'int8'::regtype AND oprleft IN (0, 20) ORDER BY 1, 2;

@@ -1,12 +1,15 @@
-//! The rows of `pg_proc` and `pg_cast` for what is built in. Their oids are not PostgreSQL's.
+//! The rows of `pg_proc`, `pg_operator` and `pg_cast` for what is built in. Their oids are not PostgreSQL's.
 
-use tidepool_types::{Cast, CastContext, Category, Implementation, Volatility, listed_functions};
+use tidepool_types::{
+    Cast, CastContext, Category, Implementation, Volatility, listed_functions, listed_operators,
+};
 
 use super::*;
 
 pub(super) const INTERNAL: u32 = 12;
-/// Both lie where `pg_dump` takes an object for one of the system's.
+/// All lie where `pg_dump` takes an object for one of the system's.
 const FIRST_FUNCTION: u32 = 7000;
+const FIRST_OPERATOR: u32 = 5000;
 const FIRST_CAST: u32 = 10_000;
 
 pub(super) fn functions(rows: &mut Rows) {
@@ -46,6 +49,15 @@ pub(super) fn letter_of(volatility: Volatility) -> &'static str {
         Volatility::Immutable => "i",
         Volatility::Stable => "s",
         Volatility::Volatile => "v",
+    }
+}
+
+pub(super) fn operators(_: &Viewer, rows: &mut Rows) {
+    for (oid, (_, it)) in (FIRST_OPERATOR..).zip(listed_operators()) {
+        let Some((right, left)) = it.arguments.split_last() else { continue };
+        row!(rows, oid: oid, oprname: it.name, oprnamespace: ObjectId::SYSTEM_SCHEMA, oprowner: ObjectId::FIRST_ROLE);
+        fill!(rows, oprkind: if left.is_empty() { "l" } else { "b" }, oprleft: left.first().map_or(0, Type::oid));
+        fill!(rows, oprright: right.oid(), oprresult: it.result.oid());
     }
 }
 

@@ -20,6 +20,7 @@ pub(super) fn maker(table: &str) -> Option<Maker> {
         "pg_extension" => extensions,
         "pg_available_extensions" => available_extensions,
         "pg_proc" => functions,
+        "pg_operator" => super::built_ins::operators,
         "pg_cast" => super::built_ins::casts,
         "pg_aggregate" => aggregates,
         "pg_language" => languages,

@@ -182,7 +182,8 @@ pub(super) fn storage_of(data_type: &Type) -> (&'static str, &'static str) {
     (alignment, storage)
 }
 
-fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
+fn attributes(viewer: &Viewer, rows: &mut Rows) {
+    let catalog = &viewer.catalog;
     let mut add = |relation: ObjectId, columns: &[Column]| {
         let table = catalog.table(relation);
         let parent = table.and_then(|it| catalog.table(it.inherits?));
@@ -206,7 +207,9 @@ fn attributes(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
                 Some(&ColumnDefault::Identity { always, .. }) => {
                     fill!(rows, attidentity: if always { "a" } else { "d" }, atthasdef: false);
                 }
-                Some(ColumnDefault::Generated(_)) => fill!(rows, attgenerated: "s"),
+                Some(ColumnDefault::Generated(_)) => {
+                    fill!(rows, attgenerated: if column.is_virtual && !is_dump(viewer) { "v" } else { "s" })
+                }
                 _ => {}
             }
         }
@@ -243,10 +246,14 @@ fn columns_with_defaults(catalog: &Catalog) -> impl Iterator<Item = (u32, (&Tabl
     )
 }
 
+/// `pg_dump` empties its path. Before version 18 it would take a virtual column for a plain one with a default.
+fn is_dump(viewer: &Viewer) -> bool {
+    viewer.path.names().iter().all(String::is_empty)
+}
+
 fn defaults(viewer: &Viewer, rows: &mut Rows) {
-    let is_dump = viewer.path.names().iter().all(String::is_empty);
     for (oid, (table, position, column)) in columns_with_defaults(&viewer.catalog) {
-        let mark = if column.is_virtual && is_dump { Column::VIRTUAL_MARK } else { "" };
+        let mark = if column.is_virtual && is_dump(viewer) { Column::VIRTUAL_MARK } else { "" };
         let text = viewer.describer().default(column).map(|text| format!("{mark}{text}"));
         row!(rows, oid: oid, adrelid: table.id, adnum: number(position), adbin: text);
     }

@@ -231,16 +231,17 @@ impl Binder<'_> {
         let test = if let (NodeEnum::RowExpr(_), false) = (value, symmetric) {
             within(self, value, low, high)?
         } else {
-            let value = self.expression(value)?;
-            self.sharing(value, |binder, value| {
-                let low = binder.expression(low)?;
-                let above = binder.test(">=", value.clone(), low.clone())?;
-                let (value, high) = (binder.refreshed(value), binder.expression(high)?);
-                let below = binder.test("<=", value.clone(), high.clone())?;
-                let mut test = Operation::And.of([above, below]);
+            let bound = self.expression(value)?;
+            self.repeating(value, bound, |binder, value| {
+                let (left, first) = (value.next(binder)?, binder.expression(low)?);
+                let above = binder.test(">=", left, first.clone())?;
+                let (left, last) = (value.next(binder)?, binder.expression(high)?);
+                let mut test = Operation::And.of([above, binder.test("<=", left, last.clone())?]);
                 if symmetric {
-                    let above = binder.test(">=", value.clone(), high)?;
-                    let reversed = Operation::And.of([above, binder.test("<=", value, low)?]);
+                    let (left, last) = (value.next(binder)?, binder.again(high, last)?);
+                    let above = binder.test(">=", left, last)?;
+                    let (left, first) = (value.next(binder)?, binder.again(low, first)?);
+                    let reversed = Operation::And.of([above, binder.test("<=", left, first)?]);
                     test = Operation::Or.of([test, reversed]);
                 }
                 Ok(test.typed(Type::Bool))
@@ -248,6 +249,29 @@ impl Binder<'_> {
             .expr
         };
         Ok(if negated { test.negated() } else { test }.typed(Type::Bool))
+    }
+
+    /// For an operand that PostgreSQL copies into several tests. Only a volatile one is evaluated for each.
+    fn repeating(
+        &mut self,
+        written: &NodeEnum,
+        bound: Typed,
+        body: impl FnOnce(&mut Self, &mut Repeated<'_>) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let is_volatile = bound.expr.must_run();
+        let body = |binder: &mut Self, bound| {
+            body(binder, &mut Repeated { written, bound, is_used: false })
+        };
+        if is_volatile { body(self, bound) } else { self.sharing(bound, body) }
+    }
+
+    /// Another use of what `written` was bound to.
+    fn again(&mut self, written: &NodeEnum, bound: Typed) -> Result<Typed> {
+        if !bound.expr.must_run() {
+            return Ok(bound);
+        }
+        tidepool_types::check_interrupt()?;
+        self.expression(written)
     }
 
     /// A parameter may have been given a type since it was bound.
@@ -325,7 +349,7 @@ impl Binder<'_> {
             let tests = items.iter().map(|item| Ok(self.binary(symbol, left, inner(item)?)?.expr));
             return Ok(combine(tests.collect::<Result<_>>()?));
         }
-        let (left, items) = (self.expression(left)?, self.expressions(items)?);
+        let (written, left, items) = (left, self.expression(left)?, self.expressions(items)?);
         let is_fixed = |item: &Typed| !item.expr.reads(|slot| self.is_local(slot));
         let (fixed, mut others): (Vec<_>, Vec<_>) = items.into_iter().partition(is_fixed);
         let types = || [&left].into_iter().chain(&fixed).map(|item| &item.data_type);
@@ -350,18 +374,37 @@ impl Binder<'_> {
             }
             None => others = fixed.into_iter().chain(others).collect(),
         }
-        self.sharing(left, |binder, left| {
+        self.repeating(written, left, |binder, left| {
             let mut tests = Vec::new();
             if let Some(array) = array {
-                tests.push(binder.test_elements(symbol, left.clone(), array, all)?);
+                let left = left.next(binder)?;
+                tests.push(binder.test_elements(symbol, left, array, all)?);
             }
-            // A parameter that still has no type must get the same one from each of the rest.
-            let left = if tests.is_empty() { left } else { binder.refreshed(left) };
+            let has_array = !tests.is_empty();
             for item in others {
-                tests.push(binder.test(symbol, left.clone(), item)?);
+                // A parameter that still has no type must get the same one from each of the rest.
+                let is_open = !has_array && left.bound.data_type == Type::Unknown;
+                let left = if is_open { left.bound.clone() } else { left.next(binder)? };
+                tests.push(binder.test(symbol, left, item)?);
             }
             Ok(combine(tests))
         })
+    }
+}
+
+struct Repeated<'a> {
+    written: &'a NodeEnum,
+    bound: Typed,
+    is_used: bool,
+}
+
+impl Repeated<'_> {
+    fn next(&mut self, binder: &mut Binder<'_>) -> Result<Typed> {
+        if !std::mem::replace(&mut self.is_used, true) {
+            return Ok(self.bound.clone());
+        }
+        let bound = binder.refreshed(self.bound.clone());
+        binder.again(self.written, bound)
     }
 }
 

@@ -145,7 +145,15 @@ pub(crate) fn candidates(name: &str, arguments: &[Type]) -> Vec<&'static Overloa
 
 /// Each overload that is implemented of each function in `pg_catalog`, in order of name.
 pub fn listed_functions() -> Vec<(&'static Signature, Function)> {
-    let is_listed = |name: &str| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+    listed(|name| name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_'))
+}
+
+/// The same for operators.
+pub fn listed_operators() -> Vec<(&'static Signature, Function)> {
+    listed(|name| name.chars().all(|it| "+-*/<>=~!@#%^&|`?".contains(it)))
+}
+
+fn listed(is_listed: impl Fn(&str) -> bool) -> Vec<(&'static Signature, Function)> {
     let mut all: Vec<_> = OVERLOADS
         .values()
         .flatten()
