@@ -107,8 +107,6 @@ shortcuts! {
     Borrowing = borrowing, ON, Live;
     /// A commit makes no claim on an entry of an index that no one reads.
     Waivers = waivers, ON, Live;
-    /// An id is drawn in one trip with the lock on its key.
-    DrawnKeys = drawn_keys, ON, Live;
     /// A shard keeps its installs for a moment, and answers reads of those rows itself.
     FreshRows = fresh_rows, ON, Live;
     /// A request goes on assuming after a wait for a row, if a second run could go on from the locks that it has.

@@ -16,8 +16,6 @@ pub struct Metrics {
     /// Draws under rows that were only shared, and those of them whose transaction had to run again.
     pub ranked_draws: u64,
     pub lost_ranks: u64,
-    /// Keys that were locked in the trip that drew them.
-    pub drawn_keys: u64,
     /// Reads of a row that the shard had just committed, and had yet to install.
     pub fresh_reads: u64,
     /// Index entries that were written without a claim.

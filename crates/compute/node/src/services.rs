@@ -22,7 +22,6 @@ use crate::stamps::{DrawingCredit, Stamps};
 use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
 use crate::traffic::Traffic;
-use crate::transactions::drawn_keys::KeyHabits;
 use crate::transactions::ranking::ChainedRows;
 use crate::transport::merge::Part;
 use crate::transport::message::{Barrier, Headway, Message};
@@ -71,7 +70,6 @@ pub struct Services {
     pub log: Log,
     pub stamps: Stamps,
     pub drawing_credit: DrawingCredit,
-    pub key_habits: KeyHabits,
     pub fresh_rows: FreshRows,
     pub table_locks: TableLocks,
     pub outbox: Outbox,
@@ -111,7 +109,6 @@ impl Services {
             log: Log::default(),
             stamps: Stamps::default(),
             drawing_credit: DrawingCredit::default(),
-            key_habits: KeyHabits::default(),
             fresh_rows: FreshRows::default(),
             table_locks: TableLocks::default(),
             outbox: Outbox {

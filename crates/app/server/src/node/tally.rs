@@ -21,7 +21,6 @@ pub(super) const COUNTERS: &[Metric] = &[
     ("early_draws_total", "Ordered values drawn beside their locks.", |it| it.early_draws),
     ("ranked_draws_total", "Ordered values drawn under shared rows.", |it| it.ranked_draws),
     ("lost_ranks_total", "Those whose transaction was overtaken, and ran again.", |it| it.lost_ranks),
-("drawn_keys_total", "Keys locked in the trip that drew them.", |it| it.drawn_keys),
 ("fresh_reads_total", "Rows read back before their install.", |it| it.fresh_reads),
 ("waived_claims_total", "Entries of unread indexes that were written without a lock.", |it| it.waived_claims),
 ("local_locks_total", "Shared locks taken under a copy.", |it| it.cache.local_locks),

@@ -44,7 +44,6 @@ impl Coordinator {
                 numbers.serve_rank(shard, commit.rank.number, Some((from, commit)))
             }
             Message::StepAside { rank } => numbers.serve_rank(shard, rank, None),
-            Message::DrawKey(call) => numbers.serve_key(shard, call),
             Message::Submission(submission) => {
                 sequencer.handle_submission(shard, numbers, from, submission)
             }

@@ -10,7 +10,6 @@ use tidepool_protocol::{Dispenser, Draw, SequenceCall};
 
 use crate::coordinator::ranks::Ranks;
 use crate::services::Services;
-use crate::transactions::drawn_keys::KeyCall;
 use crate::transactions::ranking::{Errand, RankedCommit};
 use crate::transport::message::{Call, Drawn, Message};
 use crate::wal::EncodedWrites;
@@ -59,10 +58,6 @@ impl Numbers {
             self.has_asked_for_next = true;
             shard.outbox.control.push_back(ControlCommand::NextEpoch { spent: self.epoch });
         }
-    }
-
-    pub fn serve_key(&mut self, shard: &mut Services, call: KeyCall) {
-        call.pass_on(shard, self.dispenser.serve(call.sequence, SequenceCall::Draw(1), shard.now));
     }
 
     /// Returns whether that was the transaction's last draw.

@@ -162,11 +162,6 @@ impl LiveShard {
             Message::Declined { transaction, draw, is_doomed } => {
                 transactions.with(transaction, |it| it.handle_declined(shard, draw, is_doomed))
             }
-            Message::DrawKey(call) if !is_current => call.answer(shard, None),
-            Message::LockDrawnKey(call, dispensed) => call.lock(shard, dispensed),
-            Message::KeyDrawn { transaction, ticket, dispensed } => {
-                transactions.with(transaction, |it| it.handle_key_drawn(shard, ticket, dispensed))
-            }
             Message::Submission(submission) if !is_current => {
                 coordinator::decline_late(shard, from, &submission)
             }
@@ -201,7 +196,6 @@ impl LiveShard {
             Message::WantStamps { .. }
             | Message::Sequence(_)
             | Message::RankedCommit(_)
-            | Message::DrawKey(_)
             | Message::Submission(_)
             | Message::Report(_) => {
                 let coordinator =

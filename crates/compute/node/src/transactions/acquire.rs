@@ -115,21 +115,12 @@ impl Item {
         self
     }
 
-    /// Whether it is for an insert that a free key would let in, if that was last written at `changed`.
-    pub fn is_insert_after(&self, changed: Timestamp) -> bool {
+    fn is_insert(&self) -> bool {
         self.want.mode == LockMode::NoKeyUpdate
-            && match self.want.premise {
-                Premise::FetchUnlessTaken | Premise::Absent => true,
-                Premise::AbsentSince(since) => changed <= since,
-                _ => false,
-            }
-    }
-
-    /// For such an insert, whose key the transaction has locked ahead.
-    pub fn adopt_free_key(&mut self, grant: Ticket, location: Location, changed: Timestamp) {
-        let fetches = matches!(self.want.premise, Premise::FetchUnlessTaken);
-        let fetched = fetches.then_some(LockedRow { row: None, changed });
-        self.state = State::Granted { grant, location, fetched };
+            && matches!(
+                self.want.premise,
+                Premise::FetchUnlessTaken | Premise::Absent | Premise::AbsentSince(_)
+            )
     }
 
     fn fetches_a_tables_row(&self) -> bool {
@@ -636,10 +627,7 @@ impl Transaction {
         shard.fresh_rows.send_if(&mut shard.cache, |fresh| {
             items.len() >= LEAST_BULK_LOCKS || items.iter().any(|it| it.row == fresh.key)
         });
-        let is_commit = matches!(purpose, Purpose::Commit(_));
-        let mut acquisition = Acquisition::new(purpose, items, policy);
-        self.use_drawn_value(shard, &mut acquisition.items, is_commit);
-        self.next_wave(shard, acquisition);
+        self.next_wave(shard, Acquisition::new(purpose, items, policy));
     }
 
     /// For a new era, in which nothing that the request was granted or has asked for stands.
@@ -856,7 +844,7 @@ impl Transaction {
             && !shard.table_locks.schema_holds(premise)
         {
             let is_insert = |it: &Item| {
-                it.is_insert_after(Timestamp::ZERO) || matches!(it.want.premise, Premise::Any)
+                it.is_insert() || matches!(it.want.premise, Premise::Any)
             };
             // Its next run would make locks of its reservations, and wait for those who share the rows and wait for it.
             let shares_rows =

@@ -20,7 +20,6 @@ use tidepool_cache::Ticket;
 use tidepool_protocol::{Dispensed, Draw, Reply, SequenceCall};
 
 use crate::services::Services;
-use crate::transactions::drawn_keys::DrawnValue;
 use crate::transactions::ranking::{self, RankedDraw};
 use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
@@ -129,13 +128,6 @@ impl Transaction {
         let is_sequenced = self.chains.is_following() && !planted!(sql_follower_draws_first)
             || self.chains.has_promised();
         let coordinator = shard.standing.coordinator().expect("an open node has one");
-        if !is_sequenced
-            && !self.ranking.is_active()
-            && matches!(call, SequenceCall::Draw(1))
-            && self.draw_with_key(shard, sequence, coordinator).is_some()
-        {
-            return;
-        }
         let call = next_call(&mut self.tickets, sequence, call, self.ranking.for_next_draw());
         self.work = Work::Drawing(call.clone());
         let message = match is_sequenced {
@@ -184,7 +176,7 @@ impl Transaction {
     }
 
     fn finish_drawing(&mut self, shard: &mut Services, dispensed: Dispensed, drawn: Option<Drawn>) {
-        let Work::Drawing(call) = std::mem::take(&mut self.work) else { unreachable!() };
+        self.work = Work::Idle;
         let (rank, later) = drawn.map(|it| (it.rank, it.later)).unwrap_or_default();
         shard.metrics.ranked_draws += u64::from(rank.is_some());
         self.ranking.note_draw(rank);
@@ -192,7 +184,6 @@ impl Transaction {
         if self.is_rank_heard && planted!(sql_lazy_draw_has_no_rank) {
             self.ranking.end(shard);
         }
-        self.drawn = DrawnValue::of(call.sequence, dispensed, shard.now);
         let reply = match later.is_empty() {
             _ if self.is_rank_heard && rank.is_some() => Reply::DispensedInTurn(dispensed),
             true => Reply::Dispensed(dispensed),

@@ -9,7 +9,6 @@ pub(crate) mod claims;
 pub(crate) mod commit;
 pub(crate) mod cut;
 pub(crate) mod drawing;
-pub(crate) mod drawn_keys;
 pub(crate) mod following;
 pub(crate) mod forwarding;
 pub(crate) mod handover;
@@ -76,7 +75,6 @@ pub enum Work {
         then_read: Option<RowKey>,
     },
     Drawing(Call),
-    DrawingKey(drawn_keys::DrawingKey),
     Reading(Reading),
     Scanning(Scanning),
     Rewinding(Rewinding),
@@ -150,7 +148,6 @@ pub struct Transaction {
     was_sent_to_chain: bool,
     /// Those that came while it was guessing at its locks.
     early_probes: Vec<Probe>,
-    drawn: Option<drawn_keys::DrawnValue>,
     phase: two_phase::Phase,
     parting: parting::Parting,
 }
@@ -186,7 +183,6 @@ impl Transaction {
             is_rank_heard: false,
             was_sent_to_chain: false,
             early_probes: Vec::new(),
-            drawn: None,
             phase: Default::default(),
             parting: Default::default(),
         }
@@ -242,15 +238,6 @@ impl Transaction {
         if !matches!(request, Request::Acquire(_) | Request::TryAcquire(_) | Request::Sequence(..))
         {
             self.early_draw.waste(shard);
-        }
-        if !matches!(
-            request,
-            Request::Acquire(_)
-                | Request::TryAcquire(_)
-                | Request::Lock { .. }
-                | Request::Commit(_)
-        ) {
-            self.forget_drawn_value(shard);
         }
         if !self.admit_in_rank(shard, &request) {
             return;
@@ -419,9 +406,6 @@ impl Transaction {
             Work::Acquiring(_) => {
                 return self.handle_lock_answer(shard, ticket, location, outcome, answer.floor);
             }
-            Work::DrawingKey(_) => {
-                return self.handle_key_locked(shard, ticket, location, &outcome);
-            }
             Work::Taking(_) => return self.handle_taken(shard, ticket, location, outcome),
             Work::Committing(_) if self.phase.is_due() => {
                 return self.handle_pledge_moved(shard, ticket, location);
@@ -485,7 +469,6 @@ impl Transaction {
             }
             work @ (Work::Committing(_)
             | Work::Taking(_)
-            | Work::DrawingKey(_)
             | Work::Unlocking { .. }) => {
                 self.watch.note_stop(shard.now, error);
                 return self.work = work;
@@ -546,7 +529,6 @@ impl Transaction {
         // A trace on its pages would cost others their early timestamps, and so their ranks too.
         let locks = if self.has_unheard_rank() { Locks::Unheard } else { Locks::All };
         self.ranking.end(shard);
-        self.forget_drawn_value(shard);
         (self.early_stamp, self.chains) = Default::default();
         self.release_for_principal(shard);
         for (row, location) in self.held.drain() {

@@ -536,10 +536,6 @@ impl Transactions {
         }
         let (now, lock_patience) = (shard.now, shard.patience.for_lock());
         let offer_patience = shard.patience.for_offer();
-        self.with_each(
-            |it| it.drawn.as_ref().is_some_and(|drawn| drawn.is_overdue(now)),
-            |it| it.forget_drawn_value(shard),
-        );
         let patience = shard.config.patience;
         self.with_each(|it| it.has_parted_for_too_long(now, patience), |it| it.stop_parting(shard));
         self.with_each(

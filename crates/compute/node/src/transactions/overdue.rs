@@ -121,7 +121,6 @@ impl Transaction {
             | Work::Following(_)
             | Work::Stamping { .. }
             | Work::Drawing(_)
-            | Work::DrawingKey(_)
             | Work::Reading(_)
             | Work::Scanning(_)
             | Work::Rewinding(_)

@@ -20,7 +20,6 @@ impl Transaction {
         if !planted!(survivor_keeps_early_timestamp) {
             self.early_stamp.give_up();
         }
-        self.drawn = None;
         self.early_probes.clear();
         self.handover.enter_era(shard, self.id.number);
         if planted!(survivor_forgets_snapshots) {
@@ -55,14 +54,13 @@ impl Transaction {
             Work::Unlocking { .. } => return self.reply(shard, Ok(Reply::Unlocked)),
             Work::Acquiring(acquisition) => return self.suspend_locking(shard, acquisition),
             Work::Committing(it) => return self.suspend_locking(shard, it.into_acquisition()),
-            Work::Taking(_) | Work::DrawingKey(_) if self.failure.is_some() => return,
+            Work::Taking(_) if self.failure.is_some() => return,
             Work::Taking(taking) => taking.into_request(),
             Work::Following(request) => request,
             Work::Stamping { then_read, .. } => {
                 then_read.map_or(Request::Snapshot, Request::ReadLatest)
             }
             Work::Drawing(call) => call.into_request(),
-            Work::DrawingKey(drawing) => drawing.into_request(),
             Work::Reading(reading) => reading.into_request(&mut self.snapshots),
             Work::Scanning(scanning) => Request::Scan(scanning.scan),
             Work::Rewinding(rewinding) => rewinding.into_request(),

@@ -12,7 +12,6 @@ use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
 
 use crate::coordinator::deadlock::Intention;
 use crate::recovery::starts::ReplayStarts;
-use crate::transactions::drawn_keys::KeyCall;
 use crate::transactions::ranking::{Errand, RankedCommit, RankedDraw};
 use crate::wal::{EncodedWrites, TrimMarks};
 
@@ -114,15 +113,6 @@ pub enum Message {
         location: Location,
         has_sharers: bool,
     },
-    /// The three hops of `transactions/drawn_keys.rs`.
-    DrawKey(KeyCall),
-    LockDrawnKey(KeyCall, tidepool_protocol::Dispensed),
-    /// If it has a value, the answer to a lock with the same ticket comes too.
-    KeyDrawn {
-        transaction: u64,
-        ticket: Ticket,
-        dispensed: Option<tidepool_protocol::Dispensed>,
-    },
     /// Entries of a former member's log, for the receiver to replay.
     Replay(Vec<bytes::Bytes>),
     /// For a shard that has joined.
@@ -167,8 +157,6 @@ impl Message {
                 | Message::Sequence(_)
                 | Message::RankedCommit(RankedCommit { errand: Errand::Stamp(_), .. })
                 | Message::StepAside { .. }
-                | Message::DrawKey(_)
-                | Message::LockDrawnKey(..)
                 | Message::AwaitStamp { .. }
                 | Message::Prompt
         )
@@ -181,7 +169,6 @@ impl Message {
             Message::Stamps { .. }
                 | Message::RankedStamp { .. }
                 | Message::Dispensed { .. }
-                | Message::KeyDrawn { .. }
                 | Message::Logged { .. }
                 | Message::HandedOver { .. }
         )

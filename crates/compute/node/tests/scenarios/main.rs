@@ -9,7 +9,6 @@ mod chains;
 mod cluster;
 mod cold_routes;
 mod delegates;
-mod drawn_keys;
 mod dropped_trees;
 mod early_draws;
 mod early_timestamps;
