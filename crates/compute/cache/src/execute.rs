@@ -163,6 +163,11 @@ impl PageCache {
                 };
                 outbox.answer(caller, outcome);
             }
+            Action::Lock { ref key, ref want, wait }
+                if locks.sends_to_chain(key, want, self.site.floors.round()) && !wait =>
+            {
+                outbox.answer(caller, Outcome::JoinChain);
+            }
             Action::Lock { ref key, ref want, wait } => {
                 // If it must ask again after an eviction, it dates its row by the newest timestamp that it knows.
                 if wait

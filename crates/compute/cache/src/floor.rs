@@ -24,6 +24,12 @@ pub struct Round {
     number: u32,
 }
 
+impl Round {
+    pub fn plus(self, rounds: u32) -> Round {
+        Round { number: self.number.saturating_add(rounds), ..self }
+    }
+}
+
 /// What the rounds have told this node.
 #[derive(Default)]
 pub struct Floors {

@@ -15,6 +15,7 @@ use tidepool_protocol::{LockMode, Pick, Premise, RowKey};
 
 use crate::bookings::Turn;
 use crate::escrow::Terms;
+use crate::floor::Round;
 use crate::hoards::Hoards;
 use crate::line::{Awaits, State};
 use crate::local_locks::SharedLock;
@@ -252,6 +253,16 @@ impl LockTable {
         !self.overtakers.is_empty()
     }
 
+    /// Comes before [`Self::lock`]: see `followers.rs`.
+    pub fn sends_to_chain(&mut self, key: &Key, want: &Want, now: Round) -> bool {
+        (want.is_ranked || matches!(want.premise, Premise::Successor { .. }))
+            && self
+                .locks
+                .rows
+                .get_mut(key)
+                .is_some_and(|it| it.need_for_chain.turns_away(want, now))
+    }
+
     /// Answers an [`Action::Lock`], or queues it and returns true.
     pub fn lock(
         &mut self,
@@ -276,11 +287,6 @@ impl LockTable {
         let (key, want) = (&*key, &*want);
         if want.awaits != Awaits::Sharers {
             row.make_way_for(transaction);
-        }
-        if row.need_for_chain.turns_away(want) && !*wait {
-            outbox.answer(caller, Outcome::JoinChain);
-            self.settle(key, leaf, outbox);
-            return false;
         }
         row.has_had_deleter |= want.may_take_row();
         let is_upgrade = || row.is_upgrade(transaction, want);

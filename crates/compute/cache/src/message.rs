@@ -495,7 +495,7 @@ pub struct Want {
     pub is_claim: bool,
     /// A shared reservation whose holder draws an id under it. It overlaps only with its like, which the coordinator commits in order.
     pub is_ranked: bool,
-    /// It would have been, but for an [`Outcome::JoinChain`].
+    /// See [`tidepool_protocol::Proviso::could_rank`].
     pub could_rank: bool,
     /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
     pub is_bulk: bool,

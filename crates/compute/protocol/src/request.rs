@@ -260,6 +260,8 @@ pub enum Request {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Proviso {
+    /// It is not known to read these rows, and would sooner have shared them under a rank.
+    pub could_rank: bool,
     /// The transaction has gone on ahead of these locks. The request fails with [`crate::EngineError::WouldWait`]
     /// rather than wait long for a row that stands still, unless a crowd waits there.
     pub is_ahead: bool,

@@ -46,6 +46,8 @@ pub(crate) struct Attempt {
     cascades: u8,
     /// What the transaction found out when it was rehearsed.
     script: Option<tidepool_txn::Script>,
+    /// An earlier run has found out what it does after its first draw.
+    has_course: bool,
     /// The rows that earlier runs have waited for.
     pub awaited: Vec<tidepool_txn::Awaited>,
     /// When the rehearsal began. So does the next run, or `now()` would spoil its forecasts. The same goes
@@ -118,6 +120,11 @@ impl Attempt {
         self.script.clone()
     }
 
+    /// Whether the next run is to write what an earlier one would have.
+    pub fn repeats_a_run(&self) -> bool {
+        self.script.is_some() || self.has_course
+    }
+
     pub fn wants_rerun(
         &self,
         transaction: Option<&Transaction>,
@@ -173,6 +180,8 @@ impl Attempt {
     ) {
         self.has_failed_late = false;
         let has_suspects = transaction.is_some_and(Transaction::take_news_of_suspects);
+        let has_course = transaction.is_some_and(Transaction::take_news_of_course);
+        self.has_course |= has_course;
         if let Some(script) = transaction.and_then(Transaction::take_script) {
             mark!(rerun_after_a_rehearsal);
             self.script = Some(script);
@@ -191,6 +200,8 @@ impl Attempt {
                 Some(cause) if may_guess_again(cause) => self.cascades += 1,
                 _ => self.hidden_aborts += 1,
             }
+        } else if has_course {
+            mark!(rerun_with_its_course);
         } else if has_suspects && cause.engine == Some(EngineError::Rerun) {
             mark!(rerun_with_a_suspect);
             self.script = None;

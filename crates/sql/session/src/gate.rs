@@ -270,7 +270,7 @@ impl Session {
         }
         let goes_on = !self.attempt.is_midway()
             && transaction.as_ref().is_some_and(Transaction::has_assumed_after_wait);
-        let keeps_time = goes_on || self.attempt.script().is_some();
+        let keeps_time = goes_on || self.attempt.repeats_a_run();
         self.attempt.rehearsed_at = keeps_time.then_some(self.context.transaction_time);
 
         let rerun_point = self.attempt.rerun_point.take().expect("it can run again");

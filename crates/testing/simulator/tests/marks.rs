@@ -29,6 +29,8 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
         "ranked_commit_is_held",
         "rank_is_overtaken",
         "later_draw_was_made_ahead",
+        "guessed_course_is_wrong",
+        "steps_are_taken_ahead",
         "rank_meets_new_epoch",
         "rank_asks_again",
         "second_run_takes_shared_rows",

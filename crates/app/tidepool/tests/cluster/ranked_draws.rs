@@ -14,6 +14,7 @@ const BANK: &str = "
     CREATE TABLE fees (id int PRIMARY KEY, total int NOT NULL CHECK (total >= 0));
     CREATE TABLE entries (id bigserial PRIMARY KEY, account int, seen int, at timestamptz);
     CREATE TABLE notes (id bigserial PRIMARY KEY, entry bigint, account int);
+    CREATE TABLE legs (id bigserial PRIMARY KEY, account int REFERENCES accounts, fee int DEFAULT 1 REFERENCES fees);
     INSERT INTO accounts VALUES (1, 0), (2, 0);
     INSERT INTO fees VALUES (1, 0);
     CREATE FUNCTION pay(a int, sequel text) RETURNS void LANGUAGE plpgsql AS $$
@@ -30,6 +31,14 @@ const BANK: &str = "
         WHEN 'fee' THEN UPDATE fees SET total = total + 1 WHERE id = 1;
         WHEN 'refund' THEN UPDATE fees SET total = total - 1 WHERE id = 1;
         WHEN 'draw' THEN INSERT INTO notes (entry, account) VALUES (entry, a);
+        WHEN 'legs' THEN
+            UPDATE fees SET total = total + 1 WHERE id = 1;
+            INSERT INTO legs (account) VALUES (a);
+        WHEN 'odd' THEN
+            IF entry % 2 = 1 THEN
+                UPDATE fees SET total = total + entry WHERE id = 1;
+            END IF;
+            INSERT INTO notes (entry, account) VALUES (entry, a);
         WHEN 'undo' THEN
             BEGIN
                 UPDATE fees SET total = total + 1 WHERE id = 1;
@@ -99,8 +108,63 @@ fn only_a_statement_that_goes_straight_to_its_commit_comes_to_rank() {
     };
     assert!(ranked_draws_of("fee") > 10.0 && ranked_draws_of("draw") > 10.0);
     assert_eq!(ranked_draws_of("clock"), 0.0);
-    // Under a lock this one needs no request, so it finds out only by trying.
-    assert!(ranked_draws_of("read") <= 1.0);
+    assert_eq!(ranked_draws_of("read"), 0.0);
+}
+
+#[test]
+fn each_request_ranks_by_its_own_course_whatever_came_before_and_leaves_no_gap() {
+    let cluster = bank("");
+    let client = &mut cluster.connect(0);
+    // The sequences are stocked by now, and the definitions are known.
+    client.batch_execute("SELECT pay(1, 'draw'), pay(1, 'legs')").unwrap();
+    let pay = client.prepare("SELECT pay(1, $1)").unwrap();
+    let sequels =
+        ["legs", "", "draw", "", "", "", "", "draw", "", "", "", "", "legs", "legs", "fee"];
+    for sequel in sequels {
+        let before = cluster.metric("tidepool_ranked_draws_total");
+        client.execute(&pay, &[&sequel]).unwrap();
+        assert!(cluster.metric("tidepool_ranked_draws_total") > before, "after {sequel:?}");
+    }
+    let ids =
+        ["entries", "notes", "legs"].map(|it| format!("(SELECT max(id) - count(*) FROM {it})"));
+    let books = format!("SELECT n, total, {} FROM accounts, fees WHERE n > 0", ids.join(", "));
+    assert_eq!(rows(client, &books), ["17|5|0|0|0"]);
+}
+
+#[test]
+fn a_step_that_depends_on_an_id_is_made_only_as_the_real_id_has_it() {
+    let cluster = bank("");
+    let client = &mut cluster.connect(0);
+    let pay = client.prepare("SELECT pay(1, 'odd')").unwrap();
+    (0..8).for_each(|_| _ = client.execute(&pay, &[]).unwrap());
+    let books = "SELECT count(*), sum(id) FILTER (WHERE id % 2 = 1) - (SELECT total FROM fees) FROM entries";
+    assert_eq!(rows(client, books), ["8|0"]);
+}
+
+#[test]
+fn the_legs_of_a_row_that_comes_between_two_draws_commit_in_the_order_of_their_ids() {
+    let cluster = bank("");
+    let sightings = thread::scope(|threads| {
+        let payers = Vec::from_iter((0..12_u16).map(|number| {
+            let mut client = cluster.connect(number % 3);
+            let sql = format!("SELECT pay({}, 'legs')", 1 + number % 2);
+            threads.spawn(move || (0..50).for_each(|_| client.batch_execute(&sql).unwrap()))
+        }));
+        let (mut reader, mut sightings) = (cluster.connect(1), vec!["(0, 0)".to_owned()]);
+        let look = "SELECT format('(%s, %s)', count(*), coalesce(max(id), 0)) FROM legs";
+        while payers.iter().any(|payer| !payer.is_finished()) {
+            sightings.extend(rows(&mut reader, look));
+        }
+        sightings.dedup();
+        sightings.join(", ")
+    });
+    let checks = format!(
+        "SELECT total, (SELECT count(*) FROM (VALUES {sightings}) seen (count, id)
+            JOIN (SELECT id, row_number() OVER (ORDER BY id) AS place FROM legs) placed USING (id) WHERE count <> place)
+        FROM fees"
+    );
+    assert_eq!(rows(&mut cluster.connect(0), &checks), ["600|0"]);
+    assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
 }
 
 #[test]
@@ -121,10 +185,8 @@ fn the_draws_of_later_statements_are_made_with_the_first() {
     assert_eq!(value(&mut client, last_ids), "60 30");
     assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
 
-    // The other two nodes learn the habit first. A crowd that had yet to would make a chain, which lasts a while.
-    let mut others =
+    let others =
         Vec::from_iter([(); 2].iter().flat_map(|()| clients(&cluster).into_iter().skip(1)));
-    others.iter_mut().for_each(|client| (0..10).for_each(|_| transfer(client, 2)));
     run(&mut client, "DELETE FROM entries; DELETE FROM notes");
     let before = cluster.metric("tidepool_ranked_draws_total");
     thread::scope(|threads| {

@@ -30,7 +30,7 @@ use crate::transactions::claims::{Terms, claim};
 use crate::transactions::following::Link;
 use crate::transactions::leafwise::{ascends, last_leaf};
 use crate::transactions::overdue::Watch;
-use crate::transactions::ranking::is_shared;
+use crate::transactions::ranking::{ChainedRows, is_shared};
 use crate::transactions::read::error_of;
 use crate::transactions::{Transaction, Work, index_of, ticket_at};
 
@@ -605,7 +605,7 @@ impl Transaction {
             }
             let is_ranked = self.ranking.covers(&premise) && !self.is_rank_heard;
             let mut item = Item::new(row, mode, premise, false).in_turn(turn, is_ranked);
-            item.want.could_rank = self.was_sent_to_chain && shard.chained_rows.has(&item.row);
+            item.want.could_rank = self.proviso.could_rank;
             item
         };
         let items = locks.into_iter().map(item).collect();
@@ -769,8 +769,7 @@ impl Transaction {
                 State::Unasked
             }
             Outcome::JoinChain => {
-                shard.chained_rows.add(row);
-                self.was_sent_to_chain = true;
+                shard.chained_rows.add(row, shard.now + shard.patience.trips(ChainedRows::TRIPS));
                 acquisition.stop.get_or_insert(Ok(Reply::Unranked));
                 State::Unasked
             }
@@ -829,9 +828,20 @@ impl Transaction {
         // A gap is never waited for, and only a brief lock may be one.
         let is_ordinary = acquisition.withdrawals.is_none() || succeeds;
         acquisition.break_up_gaps(|item| is_ordinary || matches!(item.state, State::Busy));
-        let Acquisition { items, done, .. } = &mut acquisition;
+        let Acquisition { items, done, policy, .. } = &mut acquisition;
         *done += items[*done..].iter().take_while(|item| item.grant().is_some()).count();
         let (done, count) = (*done, items.len());
+        // To lead on a later row meanwhile would put two chains in different orders, and to give it back would end one.
+        let will_follow = |it: &Item| {
+            matches!((&it.state, &it.want.premise), (State::Unasked, Premise::Successor { .. }))
+                && shard.crowds.has(&it.row)
+        };
+        let is_in_order = *policy == WaitPolicy::Wait && done + 1 < count;
+        let crowded = items[done..].iter().position(will_follow).filter(|_| is_in_order);
+        if crowded == Some(0) {
+            mark!(crowded_row_is_awaited_at_once);
+            items[done].state = State::Busy;
+        }
         let busy = items[done..].iter().position(|item| matches!(item.state, State::Busy));
         if done < count && acquisition.has_absent_row()
             || busy.is_some() && acquisition.has_taken_key()
@@ -843,9 +853,7 @@ impl Transaction {
             && done == count
             && !shard.table_locks.schema_holds(premise)
         {
-            let is_insert = |it: &Item| {
-                it.is_insert() || matches!(it.want.premise, Premise::Any)
-            };
+            let is_insert = |it: &Item| it.is_insert() || matches!(it.want.premise, Premise::Any);
             // Its next run would make locks of its reservations, and wait for those who share the rows and wait for it.
             let shares_rows =
                 self.handover.is_under_way() || self.held.has_deferred() || self.held.has_booked();
@@ -880,7 +888,7 @@ impl Transaction {
         (acquisition.first, acquisition.waiting_since) = (self.tickets.take(count), None);
         match (busy.map(|offset| done + offset), acquisition.withdrawals) {
             (None, _) => {
-                let end = count.min(done + acquisition.wave_size);
+                let end = count.min(done + acquisition.wave_size.min(crowded.unwrap_or(count)));
                 acquisition.wave_size = count.min(2 * acquisition.wave_size);
                 let is_alone = end == done + 1 && (count == 1 || acquisition.withdrawals.is_none());
                 let waits = is_alone

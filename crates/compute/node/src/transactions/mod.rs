@@ -144,8 +144,6 @@ pub struct Transaction {
     ranking: ranking::Ranking,
     /// Its rank is for lazy increments. Its client may hear the id, so it can't run again.
     is_rank_heard: bool,
-    /// It has been told [`Reply::Unranked`].
-    was_sent_to_chain: bool,
     /// Those that came while it was guessing at its locks.
     early_probes: Vec<Probe>,
     phase: two_phase::Phase,
@@ -181,7 +179,6 @@ impl Transaction {
             early_draw: Default::default(),
             ranking: Default::default(),
             is_rank_heard: false,
-            was_sent_to_chain: false,
             early_probes: Vec::new(),
             phase: Default::default(),
             parting: Default::default(),
@@ -467,9 +464,7 @@ impl Transaction {
                 self.work = Work::Committing(committing);
                 return self.abort_commit(shard, error);
             }
-            work @ (Work::Committing(_)
-            | Work::Taking(_)
-            | Work::Unlocking { .. }) => {
+            work @ (Work::Committing(_) | Work::Taking(_) | Work::Unlocking { .. }) => {
                 self.watch.note_stop(shard.now, error);
                 return self.work = work;
             }

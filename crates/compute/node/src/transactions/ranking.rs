@@ -17,7 +17,7 @@ use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidepool_base::control::View;
-use tidepool_base::{Timestamp, mark, planted};
+use tidepool_base::{Moment, Timestamp, mark, planted};
 use tidepool_cache::Ticket;
 use tidepool_protocol::{
     Draw, EngineError, KeyLock, Premise, Reply, Request, RowKey, SequenceCall,
@@ -226,35 +226,26 @@ impl Ranking {
 }
 
 /// The rows that have lately answered [`tidepool_cache::Outcome::JoinChain`]. To hear that costs a round trip and a value, so the next
-/// transactions don't ask. Each row has how many more of those there may be. The oldest is first.
+/// transactions don't ask. Each row has when they do again. The oldest is first.
 #[derive(Default)]
-pub struct ChainedRows(Vec<(RowKey, u8)>);
+pub struct ChainedRows(Vec<(RowKey, Moment)>);
 
 impl ChainedRows {
-    const DRAWS_PER_ANSWER: u8 = 32;
+    /// For how long an answer counts.
+    pub const TRIPS: u32 = 32;
     const MOST: usize = 32;
 
-    pub fn add(&mut self, row: &RowKey) {
+    pub fn add(&mut self, row: &RowKey, until: Moment) {
         mark!(row_sends_sharer_to_its_chain);
         self.0.retain(|(known, _)| known != row);
         if self.0.len() == Self::MOST {
             self.0.remove(0);
         }
-        self.0.push((row.clone(), Self::DRAWS_PER_ANSWER));
+        self.0.push((row.clone(), until));
     }
 
-    pub fn has(&self, row: &RowKey) -> bool {
-        self.0.iter().any(|(known, _)| known == row)
-    }
-
-    /// For a transaction that would share the row. Says whether it is to follow instead.
-    fn claims(&mut self, row: &RowKey) -> bool {
-        let Some(place) = self.0.iter().position(|(known, _)| known == row) else { return false };
-        match self.0[place].1.checked_sub(1) {
-            Some(left) => self.0[place].1 = left,
-            None => _ = self.0.remove(place),
-        }
-        self.has(row)
+    fn has(&self, row: &RowKey, now: Moment) -> bool {
+        self.0.iter().any(|(known, until)| *until > now && known == row)
     }
 }
 
@@ -281,7 +272,7 @@ impl Transaction {
     }
 
     pub fn announce_rank(&mut self, shard: &mut Services, early: Option<Draw>, later: Vec<Draw>) {
-        if self.chains.is_involved() || self.is_rank_heard || self.role.principal().is_some() {
+        if self.chains.is_following() || self.is_rank_heard || self.role.principal().is_some() {
             return self.reply(shard, Ok(Reply::Refused));
         }
         self.ranking = Ranking::Announced { early, later };
@@ -306,9 +297,9 @@ impl Transaction {
             | (Ranking::Sharing(_), Request::Sequence(_, SequenceCall::Draw(_)))
             | (Ranking::Ranked { .. }, Request::Commit(_)) => {}
             (Ranking::Announced { .. }, Request::Acquire(locks) | Request::TryAcquire(locks))
-                if locks.iter().any(|(row, ..)| shard.chained_rows.claims(row)) =>
+                if locks.iter().any(|(row, ..)| shard.chained_rows.has(row, shard.now)) =>
             {
-                (self.ranking, self.was_sent_to_chain) = (Ranking::None, true);
+                self.ranking = Ranking::None;
                 self.reply(shard, Ok(Reply::Unranked));
                 return false;
             }

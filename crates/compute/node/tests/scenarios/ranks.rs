@@ -146,7 +146,7 @@ fn sharers_that_wait_stand_together_past_those_who_wait_for_a_chain() {
 }
 
 #[test]
-fn a_row_that_many_read_sends_sharers_to_its_chain_until_only_those_are_left() {
+fn a_row_that_many_read_sends_sharers_to_its_chain_and_soon_forgets_however_few_those_are() {
     let cluster = &mut at_rest();
     let follow = || {
         let premise = Premise::successor(Some(one_more().into()), false);
@@ -155,19 +155,23 @@ fn a_row_that_many_read_sends_sharers_to_its_chain_until_only_those_are_left() {
     // A row that no one holds forgets.
     let keeper = cluster.begin(1);
     assert!(cluster.ask(keeper, lock(ACCOUNT, LockMode::KeyShare, WaitPolicy::Wait)).is_ok());
-    for _ in 0..4 {
+    for _ in 0..8 {
         let reader = cluster.begin(2);
         assert!(cluster.ask(reader, follow()).is_ok());
         cluster.end(reader);
     }
-    let is_sent_to_chain = |_: &u32| {
+    let is_sent_to_chain = |cluster: &mut Cluster| {
         let payment = share(cluster, 3);
         let is_sent = cluster.answer(payment) == Ok(Reply::Unranked);
-        assert!(!is_sent || cluster.ask(payment, follow()).is_ok());
         cluster.end(payment);
         is_sent
     };
-    assert!((100..200).contains(&(0..1000).take_while(is_sent_to_chain).count()));
+    assert!((0..3).all(|_| is_sent_to_chain(cluster)));
+    let later = cluster.now + std::time::Duration::from_secs(1);
+    while cluster.now < later {
+        cluster.step();
+    }
+    assert!(!is_sent_to_chain(cluster));
 }
 
 /// An earlier drawer that is still running and a later one that is held, across a change of members.

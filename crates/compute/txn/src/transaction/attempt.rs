@@ -24,6 +24,7 @@ use crate::{EngineError, Request};
 
 /// A loop that makes requests never uses up a time slice, so its steps are counted too.
 const STEPS_PER_LOOK: u32 = 256;
+const FEW_REQUESTS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Attempt {
@@ -48,6 +49,7 @@ pub(super) struct Attempt {
     pub inheritance: Inheritance,
     pub sightings: Sightings,
     steps: u32,
+    pub requests: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +76,11 @@ impl Attempt {
 
     pub fn is_ahead_of_locks(&self) -> bool {
         self.premises.is_ahead_of_locks() || self.staging.is_staged()
+    }
+
+    /// Whether it would cost little to run it again.
+    pub fn has_done_little(&self) -> bool {
+        self.steps < STEPS_PER_LOOK && self.requests <= FEW_REQUESTS
     }
 
     /// Counts one step of work, and says whether it has gone on unverified for too long.

@@ -18,11 +18,12 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_base::{Shortcut, Timestamp, TreeId, mark};
 
-use super::ranking::{Ranking, RankingHabit};
+use super::course::{CourseHabit, Way};
+use super::ranking::Ranking;
 use super::settling::Sequel;
 use super::turns::TurnHabit;
 use super::{Result, Source, Transaction};
-use crate::{Dispensed, Draw, Generation, Reply, Request, SequenceCall, Values};
+use crate::{Dispensed, Draw, EngineError, Generation, Reply, Request, SequenceCall, Values};
 
 /// A statement asks for as many values as it has drawn in a row, once those are this many.
 const LEAST_STREAK: u64 = 4;
@@ -53,7 +54,7 @@ pub struct DrawingHabit {
     /// asked for beside the last of those ([`Request::DrawEarly`]).
     after_locks: Cell<Option<(u32, TreeId)>>,
     streaks: RefCell<SmallVec<[Streaks; 2]>>,
-    pub(super) ranking: RankingHabit,
+    pub(super) courses: CourseHabit,
     pub(super) turns: TurnHabit,
 }
 
@@ -111,7 +112,7 @@ pub(super) struct Draws {
     is_early_value_stale: bool,
     /// For each sequence, what is left of the last draw, and how many were drawn in a row.
     spare: SmallVec<[(Run, u64); 1]>,
-    /// The draws that were made with a ranked one (`ranking.rs`), the next one last.
+    /// What is left of a ranked transaction's draws (`ranking.rs`). It is good in later statements too.
     ahead: Vec<(TreeId, Dispensed)>,
     /// Those that have been handed to SQL since the rerun point, oldest first.
     used: SmallVec<[Run; 1]>,
@@ -128,12 +129,35 @@ impl Draws {
         self.habit = None;
     }
 
-    pub fn habit(&self) -> Option<Rc<DrawingHabit>> {
-        self.habit.clone()
+    pub fn has_spare_values(&self) -> bool {
+        !self.ahead.is_empty() || self.spare.iter().any(|(run, _)| run.values.count > 0)
     }
 
-    pub fn has_spare_values(&self) -> bool {
-        self.spare.iter().any(|(run, _)| run.values.count > 0)
+    pub fn has_drawn(&self) -> bool {
+        self.count > 0
+    }
+
+    pub fn keep_ahead(&mut self, all: Vec<(TreeId, Dispensed)>) {
+        self.ahead = all;
+    }
+
+    /// One value of those, or none if its sequence had no stock.
+    fn take_ahead(&mut self, sequence: TreeId) -> Option<Dispensed> {
+        let index = self.ahead.iter().position(|it| it.0 == sequence)?;
+        let rest = &mut self.ahead[index].1;
+        let (values, wanted) = (rest.values.take(1), std::mem::take(&mut rest.wanted));
+        let taken = Dispensed { values, wanted, ..*rest };
+        if rest.values.count == 0 {
+            self.ahead.swap_remove(index);
+        }
+        Some(taken)
+    }
+
+    /// For a dry run. It follows the last real value, if there is one, so that a partition takes it.
+    fn make_up(&self, sequence: TreeId) -> Dispensed {
+        let last = self.used.iter().rfind(|it| it.sequence == sequence).map(|it| it.values);
+        let (next, step) = last.map_or((1, 1), |it| (it.end(), it.step));
+        made_up(Values { next, step, count: 1 })
     }
 
     /// For a request for locks that is about to be made: the draw that is likely to follow it.
@@ -225,31 +249,67 @@ impl Transaction {
         if habit.runs_since_most.get() == 0 {
             habit.most_draws.update(|most| most / 2);
         }
-        self.state().attempt.draws.habit = Some(habit.clone());
+        let attempt = &mut self.state().attempt;
+        (attempt.draws.habit, attempt.rank_notes.habit) =
+            (Some(habit.clone()), Some(habit.clone()));
     }
 
     /// The next value of an ordered sequence, if it is left over from the last draw.
     pub fn take_drawn(&self, sequence: TreeId) -> Option<i64> {
-        self.state().attempt.draws.take(sequence)
+        let state = &mut *self.state();
+        let value = state.attempt.draws.take(sequence)?;
+        state.watch().into_iter().for_each(|it| it.note_value(sequence));
+        Some(value)
     }
 
     /// Draws values for [`Self::take_drawn`]. There are none if the dispenser must be stocked first.
     pub async fn draw(&self, sequence: TreeId) -> Result<Dispensed> {
-        if self.is_rehearsing() {
-            let values = Values { next: self.pretend_to_draw(), step: 1, count: 1 };
-            let (generation, spare) = (Generation::NONE, &mut self.state().attempt.draws.spare);
-            spare.retain(|(run, _)| run.sequence != sequence);
-            spare.push((Run { sequence, generation, values }, 0));
-            return Ok(Dispensed { generation, values, wanted: 0, stocks: 0 });
-        }
-        if std::mem::take(&mut self.state().attempt.draws.is_early_value_stale) {
-            self.request_raw(Request::DiscardDraw).await?;
-        }
         let streak = {
             let spare = &mut self.state().attempt.draws.spare;
             let last = spare.iter().position(|(run, _)| run.sequence == sequence);
             last.map_or(0, |index| spare.swap_remove(index).1)
         };
+        let dispensed @ Dispensed { generation, values, .. } = match self.is_rehearsing() {
+            true => made_up(Values { next: self.pretend_to_draw(), step: 1, count: 1 }),
+            false => self.fetch_values(sequence, streak).await?,
+        };
+        self.state().attempt.draws.spare.push((Run { sequence, generation, values }, streak));
+        Ok(dispensed)
+    }
+
+    async fn fetch_values(&self, sequence: TreeId, streak: u64) -> Result<Dispensed> {
+        if std::mem::take(&mut self.usable_state()?.attempt.draws.is_early_value_stale) {
+            self.request_raw(Request::DiscardDraw).await?;
+        }
+        match self.choose_way(sequence) {
+            Way::Lock => {}
+            Way::DryRun => self.state().attempt.premises.ranking = Ranking::Dry,
+            Way::Rank(course) => self.share_for_draws(course).await?,
+        }
+        let ranking = self.state().attempt.premises.ranking;
+        match ranking {
+            Ranking::None => return self.draw_after_locks(sequence, streak).await,
+            Ranking::Sharing(first) => {
+                if let Some(empty) = self.draw_in_rank(first).await? {
+                    return Ok(empty);
+                }
+            }
+            Ranking::Dry | Ranking::Drawn => {}
+        }
+        let state = &mut *self.state();
+        if let Some(dispensed) = state.attempt.draws.take_ahead(sequence) {
+            return Ok(dispensed);
+        }
+        mark!(draw_is_made_up);
+        mark!(guessed_course_is_wrong, state.attempt.premises.ranking == Ranking::Drawn);
+        state.attempt.premises.ranking = Ranking::Dry;
+        match state.watch().is_some_and(|it| !it.is_too_long()) {
+            true => Ok(state.attempt.draws.make_up(sequence)),
+            false => Err(*state.failure.get_or_insert(EngineError::Rerun)),
+        }
+    }
+
+    async fn draw_after_locks(&self, sequence: TreeId, streak: u64) -> Result<Dispensed> {
         let expected = self.state().attempt.draws.expected_streak(sequence);
         let most = match streak {
             _ if !Shortcut::SpareDraws.is_on() => 1,
@@ -257,13 +317,8 @@ impl Transaction {
             ..LEAST_STREAK => 1,
             _ => streak.min(MOST_VALUES_PER_DRAW),
         };
-        let (draw, habit) = (Draw { sequence, most }, self.state().attempt.draws.habit());
-        let habit = habit.filter(|_| self.state().is_fit_to_rank());
-        if let Some(habit) = &habit
-            && self.share_for_draw(&habit.ranking, draw).await?
-        {
-            // Its premises are settled.
-        } else if self.state().draws_under_bookings() {
+        let draw = Draw { sequence, most };
+        if self.state().draws_under_bookings() {
             Box::pin(self.lock_premises(Sequel::Unknown)).await?;
         } else if self.state().leave_inserts_behind() || !self.state().attempt.premises.has_rows() {
             self.state().attempt.draws.note_draw_after_locks(sequence);
@@ -273,44 +328,22 @@ impl Transaction {
             }
             self.observe(Source::Rows).await?;
         }
-        let is_ranked = self.have_turns_to_draw(draw).await?
-            || self.state().attempt.premises.ranking != Ranking::None;
+        let is_ranked = self.have_turns_to_draw(draw).await?;
         let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast() && !is_ranked;
         self.state().attempt.premises.chain.note_draw(is_last);
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
-        let dispensed @ Dispensed { generation, values, .. } =
-            self.dispense(sequence, call).await?;
-        let state = &mut *self.state();
-        match values.count {
-            0 if is_ranked => state.stop_watching(),
-            0 => {}
-            _ => {
-                state.note_drawn(draw, habit);
-                let has_increments = state.escrow.is_lazy() && state.escrow.has_reserved();
-                state.turns.note_drawn(sequence, has_increments);
-            }
-        }
-        let draws = &mut state.attempt.draws;
-        draws.count -= u32::from(values.count == 0);
-        draws.spare.push((Run { sequence, generation, values }, streak));
-        Ok(dispensed)
-    }
-
-    async fn dispense(&self, sequence: TreeId, call: SequenceCall) -> Result<Dispensed> {
-        let ahead = self.usable_state()?.attempt.draws.ahead.pop_if(|it| it.0 == sequence);
-        if let Some((_, dispensed)) = ahead {
-            mark!(later_draw_was_made_ahead);
-            return Ok(dispensed);
-        }
-        match self.request(Request::Sequence(sequence, call)).await? {
-            Reply::Dispensed(dispensed) => Ok(dispensed),
-            Reply::DispensedAhead(dispensed, mut ahead) => {
-                ahead.reverse();
-                self.state().attempt.draws.ahead = ahead;
-                Ok(dispensed)
-            }
+        let dispensed = match self.request(Request::Sequence(sequence, call)).await? {
+            Reply::Dispensed(dispensed) => dispensed,
             reply => unreachable!("{reply:?} to a draw"),
+        };
+        let state = &mut *self.state();
+        if dispensed.values.count == 0 {
+            state.attempt.draws.count -= 1;
+        } else {
+            let has_increments = state.escrow.is_lazy() && state.escrow.has_reserved();
+            state.turns.note_drawn(sequence, has_increments);
         }
+        Ok(dispensed)
     }
 
     /// Call this when the transaction hears or is heard by any other way than its own requests.
@@ -362,6 +395,10 @@ impl Transaction {
             engine.end(carrier);
         }
     }
+}
+
+fn made_up(values: Values) -> Dispensed {
+    Dispensed { generation: Generation::NONE, values, wanted: 0, stocks: 0 }
 }
 
 /// Whether its reply may show a commit that drew its values after this transaction's last draw.

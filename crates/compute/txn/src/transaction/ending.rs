@@ -113,6 +113,7 @@ impl Transaction {
     fn take_commit(&self) -> Result<Option<Commit>> {
         let mut state = self.usable_state()?;
         self.end_staging(&mut state)?;
+        state.end_course(true)?;
         let mut missing = state.attempt.premises.findings.missing.clone();
         missing.retain(|_| !planted!(sql_findings_not_checked));
         let is_untouched = state.buffer.slots().is_empty()

@@ -21,6 +21,7 @@ use tidepool_base::{mark, planted};
 
 use super::attempt::Attempt;
 use super::buffer::Slot;
+use super::course::Lesson;
 use super::ranking::Ranking;
 use super::second_guess::Suspects;
 use super::settling::Sequel;
@@ -75,6 +76,7 @@ pub struct Gate {
     /// If the last run was sent back from a wait (`waits.rs`): how many keys it had touched by then.
     pub(super) sent_back_after: Cell<Option<usize>>,
     pub(super) suspects: RefCell<Suspects>,
+    pub(super) lesson: RefCell<Lesson>,
     /// While this lasts, lazy increments take their turns at once (`turns.rs`).
     pub(super) booking_doubt: Doubt,
     /// The last that it has admitted.
@@ -121,6 +123,7 @@ impl Gate {
         self.sent_back_after.set(self.sent_back_after.get().filter(|_| can_rerun));
         if !can_rerun {
             self.suspects.take();
+            self.lesson.take();
         }
     }
 
@@ -278,7 +281,6 @@ impl Transaction {
         if !matches!(source, Source::Rows | Source::Definitions) {
             state.end_foresight();
         }
-        state.note_source_after_draw(source);
         let (attempt, has_slots) = (&state.attempt, state.attempt.premises.has_rows());
         match source {
             Source::Client => Prerequisite::None,
@@ -323,7 +325,6 @@ impl Transaction {
         let is_ranked = self.state().attempt.premises.ranking != Ranking::None;
         let has_findings = !self.state().attempt.premises.findings.is_empty();
         if self.state().attempt.staging.is_staged() || is_ranked || has_findings {
-            self.state().note_detour();
             return Err(self.fail(EngineError::Rerun));
         }
         self.lock_premises(Sequel::Unknown).await?;

@@ -104,6 +104,9 @@ impl Transaction {
         increment: Increment,
         is_declared: bool,
     ) -> Result<bool> {
+        if self.usable_state()?.follow_course(row, &increment, is_declared)? {
+            return Ok(true);
+        }
         self.give_back_spare_values();
         let is_last = std::mem::take(&mut self.state().attempt.is_commit_next);
         self.settle_earlier_requirement(row).await?;
@@ -148,6 +151,7 @@ impl Transaction {
                 && !state.attempt.inheritance.would_count_twice(row)
             {
                 let change = Change::Edit(increment.edits.clone());
+                state.note_increment(row, &increment, is_declared);
                 state.assume(position, Premise::escrow(increment));
                 return state.write(position, change).map(|()| true);
             }

@@ -200,8 +200,9 @@ impl Transaction {
                     return Ok(false);
                 }
             } else if state.attempt.may_assume() && state.buffer.slot(position).is_blank() {
-                // Values that are left over were drawn ahead of this key's lock.
-                let is_late = state.attempt.draws.has_spare_values();
+                // Values that are left over were drawn ahead of this key's lock. So are the steps of a course taken.
+                let is_late = state.attempt.draws.has_spare_values()
+                    || state.watch().is_some_and(|it| it.is_ahead());
                 state.assume(position, if is_late { Premise::Late } else { Premise::Absent });
                 return state.write(position, Change::Put(value)).map(|()| true);
             } else if state.buffer.slot(position).is_only_assumed_free() {
@@ -283,6 +284,7 @@ impl Transaction {
         if may_assume && slot.is_blank() {
             slot.required_at = now;
             state.assume(position, Premise::Present);
+            state.note_requirement(row);
             drop(state);
             // The row may turn out to be newer than they are.
             self.give_back_spare_values();

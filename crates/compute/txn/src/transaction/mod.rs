@@ -9,6 +9,7 @@ mod assisting;
 mod attempt;
 mod buffer;
 mod checks;
+mod course;
 mod doubt;
 mod draws;
 mod emigration;

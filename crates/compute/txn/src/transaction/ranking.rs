@@ -4,165 +4,77 @@
 //! That is all that the locks were for, as long as it learns nothing more.
 //!
 //! **Invariant.** From its reservations on, the attempt is unverified, and only its commit can verify it. If it first wants to read, lock,
-//! take the time or answer its client, it runs again with ordinary locks. So it ranks only where others like it have lately gone
-//! straight from their draws to their commit.
-//!
-//! A later sharer may draw at once, so all its draws must be made in one instant. It makes those that the others went on to make *ahead*,
-//! with the first. They are good for as long as spare values are (`draws.rs`), but also in later statements.
+//! take the time or answer its client, it runs again without a rank. `course.rs` tells beforehand whether it will, and what it will draw.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use tidepool_base::{Shortcut, TreeId, mark, planted};
+use tidepool_base::{Shortcut, mark, planted};
 
 use super::buffer::Slot;
-use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
+use super::course::{Course, Watch};
+use super::draws::DrawingHabit;
 use super::settling::Sequel;
-use super::{Result, Source, State, Transaction};
+use super::{Result, State, Transaction};
 use crate::{
-    Draw, EngineError, LockMode, Premise, Reply, Request, RowKey, SequenceCall, WaitPolicy,
+    Dispensed, Draw, Engine, EngineError, LockMode, Premise, Reply, Request, RowKey, SequenceCall,
+    WaitPolicy,
 };
-
-const TRUST_NEEDED: i16 = 4;
-const TRUST_LIMIT: i16 = 512;
-/// For a transaction that has locked its rows, and then gone on to something else.
-const COST_OF_DETOUR: i16 = 32;
-/// For one that has had to run again.
-const COST_OF_RERUN: i16 = 128;
-const MOST_LATER_DRAWS: usize = 16;
-
-/// What the transactions that begin with one statement have lately done after a draw that could be ranked.
-#[derive(Debug, Default)]
-pub(super) struct RankingHabit {
-    /// Goes up by one for each that has made just the expected draws, and then its commit.
-    trust: Cell<i16>,
-    /// By the sequence of that draw.
-    later_draws: RefCell<BTreeMap<TreeId, Vec<Draw>>>,
-}
-
-impl RankingHabit {
-    fn add_trust(&self, more: i16) {
-        self.trust.update(|trust| (trust + more).clamp(-TRUST_LIMIT, TRUST_LIMIT));
-    }
-
-    pub fn is_trusted(&self) -> bool {
-        self.trust.get() >= TRUST_NEEDED
-            || Shortcut::SeemBusy.is_on()
-            || Shortcut::SeemCrowded.is_on()
-    }
-
-    fn later_draws(&self, first: TreeId) -> Vec<Draw> {
-        self.later_draws.borrow().get(&first).cloned().unwrap_or_default()
-    }
-
-    fn note_commit(&self, first: TreeId, later: Vec<Draw>) {
-        let known = self.later_draws.borrow().get(&first).map(|it| *it == later);
-        if known.unwrap_or(later.is_empty()) {
-            return self.add_trust(1);
-        }
-        self.add_trust(if known.is_none() { -1 } else { -COST_OF_DETOUR });
-        self.expect(first, later);
-    }
-
-    fn expect(&self, first: TreeId, later: Vec<Draw>) {
-        let known = &mut *self.later_draws.borrow_mut();
-        // Those of dropped sequences go some day.
-        if known.len() >= MOST_SEQUENCES_KNOWN {
-            known.pop_first();
-        }
-        known.insert(first, later);
-    }
-}
-
-/// From a draw that is ranked, or could have been, until the transaction does anything but draw.
-struct Watch {
-    habit: Rc<DrawingHabit>,
-    first: TreeId,
-    later: Vec<Draw>,
-}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Ranking {
     #[default]
     None,
-    Sharing,
+    /// It only finds out its course, and will run again.
+    Dry,
+    /// It is about to make this draw.
+    Sharing(Draw),
     Drawn,
 }
 
 /// What an attempt knows of ranks even after it has dropped its premises.
 #[derive(Default)]
 pub(super) struct RankNotes {
-    watch: Option<Watch>,
+    /// A wait does not take it away, as it does that of its draws.
+    pub habit: Option<Rc<DrawingHabit>>,
+    pub watch: Option<Box<Watch>>,
+    /// See [`tidepool_protocol::Proviso::could_rank`].
+    pub could_rank: bool,
     pub has_shared: bool,
     /// It has locks of which no slot knows (`second_guess.rs`), so no second run may inherit any.
     pub has_locked_findings: bool,
 }
 
 impl State {
-    /// Whether a draw that came now could be ranked.
-    pub(super) fn is_fit_to_rank(&self) -> bool {
-        let (attempt, slots) = (&self.attempt, self.buffer.slots());
-        let adds = |&it: &usize| matches!(slots[it].premise, Some(Premise::Allows { .. }));
-        // A row that it holds may be hot, and only a chain passes such a row on.
-        let holds_row = |slot: &Slot| {
+    /// The rows that it has assumed to admit its increments.
+    pub(super) fn added_rows(&self) -> impl Iterator<Item = &RowKey> {
+        let assumed = self.attempt.premises.rows().iter().map(|&it| &self.buffer.slots()[it]);
+        assumed.filter(|it| matches!(it.premise, Some(Premise::Allows { .. }))).map(|it| &it.row)
+    }
+
+    /// Whether a draw that came now could be ranked, on those rows.
+    pub(super) fn is_fit_to_rank(&self, engine: &dyn Engine) -> bool {
+        let attempt = &self.attempt;
+        // Only a chain passes such a row on.
+        let holds_hot_row = |slot: &Slot| {
             slot.mode > Some(LockMode::KeyShare)
                 && slot.committed().is_none_or(|it| it.row.is_some())
+                && engine.is_crowded(&slot.row)
         };
-        attempt.premises.rows().iter().any(adds)
-            && Shortcut::RankedDraws.is_on()
+        Shortcut::RankedDraws.is_on()
             && self.may_lock_out_of_order()
             && attempt.midway.is_none()
             && !attempt.staging.is_staged()
-            && !attempt.premises.chain.is_involved()
+            && !attempt.premises.chain.has_promised()
             && attempt.premises.ranking == Ranking::None
-            && !attempt.waits.has_assumed()
             && !self.escrow.has_reserved()
             && !self.escrow.has_deferred()
             && !self.is_wary()
-            && !slots.iter().any(holds_row)
-    }
-
-    /// For a draw that has brought values. `habit` is there if the attempt was fit to rank.
-    pub(super) fn note_drawn(&mut self, draw: Draw, habit: Option<Rc<DrawingHabit>>) {
-        if self.attempt.premises.ranking == Ranking::Sharing {
-            mark!(draw_is_ranked);
-            self.attempt.premises.ranking = Ranking::Drawn;
-        }
-        match (&mut self.attempt.rank_notes.watch, habit) {
-            (watch, Some(habit)) => {
-                *watch = Some(Watch { habit, first: draw.sequence, later: Vec::new() })
-            }
-            (Some(watch), None) if watch.later.len() < MOST_LATER_DRAWS => watch.later.push(draw),
-            _ => self.note_detour(),
-        }
+            && !self.buffer.slots().iter().any(holds_hot_row)
     }
 
     /// Whether any request but a draw or the commit would now be a detour.
     pub(super) fn is_past_rankable_draw(&self) -> bool {
-        self.attempt.rank_notes.watch.is_some() || self.attempt.premises.ranking != Ranking::None
-    }
-
-    /// Its second run, if a later draw has found no stock, says nothing about its habit.
-    pub(super) fn stop_watching(&mut self) {
-        self.attempt.rank_notes.watch = None;
-    }
-
-    #[inline]
-    pub(super) fn note_source_after_draw(&mut self, source: Source) {
-        if !matches!(source, Source::Client | Source::Definitions | Source::Rows) {
-            self.note_detour();
-        }
-    }
-
-    #[inline]
-    pub(super) fn note_detour(&mut self) {
-        if let Some(Watch { habit, .. }) = self.attempt.rank_notes.watch.take() {
-            habit.ranking.add_trust(match self.attempt.premises.ranking {
-                Ranking::None => -COST_OF_DETOUR,
-                _ => -COST_OF_RERUN,
-            });
-        }
+        self.attempt.premises.ranking != Ranking::None
     }
 
     /// The rows that a second run would have to share, if it kept this one's locks.
@@ -174,15 +86,28 @@ impl State {
 }
 
 impl Transaction {
-    /// Settles the premises for a draw by sharing the rows. Says whether it has.
-    pub(super) async fn share_for_draw(&self, habit: &RankingHabit, draw: Draw) -> Result<bool> {
-        let rank = || Request::Rank { early: Some(draw), later: habit.later_draws(draw.sequence) };
-        if !habit.is_trusted() || self.request_raw(rank()).await? != Reply::Noted {
+    /// Settles the premises for the course's draws by sharing the rows. If it can't, it has taken nothing.
+    pub(super) async fn share_for_draws(&self, Course { draws, steps, .. }: Course) -> Result<()> {
+        self.leave_chains().await?;
+        let is_ahead = !steps.is_empty();
+        let is_fit = !is_ahead || Box::pin(self.step_ahead(steps)).await;
+        if is_fit && self.try_to_share(draws[0], draws[1..].to_vec()).await? {
+            return Ok(());
+        } else if is_ahead {
+            return Err(self.give_up_course());
+        }
+        self.state().attempt.rank_notes.watch = None;
+        Ok(())
+    }
+
+    async fn try_to_share(&self, first: Draw, later: Vec<Draw>) -> Result<bool> {
+        if self.request_raw(Request::Rank { early: Some(first), later }).await? != Reply::Noted {
             return Ok(false);
         }
         let mark_sharing = |is_sharing| {
             let attempt = &mut self.state().attempt;
-            attempt.premises.ranking = if is_sharing { Ranking::Sharing } else { Ranking::None };
+            attempt.premises.ranking =
+                if is_sharing { Ranking::Sharing(first) } else { Ranking::None };
             attempt.rank_notes.has_shared = is_sharing;
         };
         mark_sharing(true);
@@ -202,34 +127,38 @@ impl Transaction {
         Ok(true)
     }
 
+    /// Makes all the draws of its course, unless the first finds no stock. It returns that one's answer then.
+    pub(super) async fn draw_in_rank(&self, first: Draw) -> Result<Option<Dispensed>> {
+        let call = Request::Sequence(first.sequence, SequenceCall::Draw(first.most));
+        let (dispensed, mut all) = match self.request(call).await? {
+            Reply::Dispensed(dispensed) => (dispensed, Vec::new()),
+            Reply::DispensedAhead(dispensed, later) => (dispensed, later),
+            reply => unreachable!("{reply:?} to a draw"),
+        };
+        if dispensed.values.count == 0 {
+            return Ok(Some(dispensed));
+        }
+        mark!(draw_is_ranked);
+        mark!(later_draw_was_made_ahead, !all.is_empty());
+        all.push((first.sequence, dispensed));
+        let attempt = &mut self.state().attempt;
+        attempt.premises.ranking = Ranking::Drawn;
+        attempt.draws.keep_ahead(all);
+        Ok(None)
+    }
+
     /// Comes before each request.
     #[inline]
     pub(super) fn keep_to_rank(&self, request: &Request) -> Result<()> {
         let state = &mut *self.state();
-        if matches!(request, Request::Commit(commit) if commit.two_phase.is_none()) {
-            if let Some(Watch { habit, first, later }) = state.attempt.rank_notes.watch.take() {
-                habit.ranking.note_commit(first, later);
+        match (state.attempt.premises.ranking, request) {
+            (Ranking::None | Ranking::Sharing(_), _) => Ok(()),
+            (Ranking::Drawn, Request::Commit(commit)) if commit.two_phase.is_none() => Ok(()),
+            _ => {
+                mark!(ranked_attempt_goes_on);
+                Err(*state.failure.get_or_insert(EngineError::Rerun))
             }
-            return Ok(());
         }
-        let is_ranked = state.attempt.premises.ranking == Ranking::Drawn;
-        // Its second run assumes nothing, and so would not teach the next to make this draw ahead.
-        if let (&Request::Sequence(sequence, SequenceCall::Draw(most)), Some(watch)) =
-            (request, &state.attempt.rank_notes.watch)
-            && is_ranked
-            && watch.later.len() < MOST_LATER_DRAWS
-        {
-            let later = [&watch.later[..], &[Draw { sequence, most }]].concat();
-            watch.habit.ranking.expect(watch.first, later);
-        }
-        if is_ranked || !matches!(request, Request::Sequence(..)) {
-            state.note_detour();
-        }
-        if is_ranked {
-            mark!(ranked_attempt_goes_on);
-            return Err(*state.failure.get_or_insert(EngineError::Rerun));
-        }
-        Ok(())
     }
 
     /// For a second run that is to keep the locks of the first. Two that each waited for the other's share would be a deadlock

@@ -26,7 +26,8 @@ fn may_go_ahead(request: &Request) -> bool {
         Request::DrawEarly(_)
         | Request::DiscardDraw
         | Request::Rank { .. }
-        | Request::ForgoRank => true,
+        | Request::ForgoRank
+        | Request::LeaveChains => true,
         _ => false,
     }
 }
@@ -128,7 +129,11 @@ impl Transaction {
         if is_interruptible {
             interrupt.check()?;
         }
-        self.state().attempt.sightings.latest = None;
+        {
+            let attempt = &mut self.state().attempt;
+            (attempt.sightings.latest, attempt.requests) =
+                (None, attempt.requests.saturating_add(1));
+        }
         self.state().attempt.draws.note_request(&request);
         let proviso = match &request {
             Request::Acquire(needs) => self.proviso_for(needs),

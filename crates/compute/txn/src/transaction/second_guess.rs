@@ -265,8 +265,7 @@ impl Transaction {
     pub async fn verify_for_rollback(&self) -> Result<()> {
         let habit = {
             let state = &mut *self.state();
-            // It says nothing of those that commit.
-            state.stop_watching();
+            state.end_course(false)?;
             let premises = &state.attempt.premises;
             let may_share = Shortcut::SecondGuesses.is_on()
                 && state.failure.is_none()
@@ -283,7 +282,9 @@ impl Transaction {
             // A second run that kept its reservations must first have those rows to itself.
             state.attempt.rank_notes.has_shared = true;
             state.attempt.rank_notes.has_locked_findings = !premises.findings.is_empty();
-            state.attempt.draws.habit().filter(|_| state.is_fit_to_rank())
+            let could_rank =
+                state.attempt.premises.has_increments() && state.is_fit_to_rank(&*self.0.engine);
+            state.attempt.rank_notes.habit.clone().filter(|_| could_rank)
         };
         mark!(rollback_shares_its_rows);
         match self.share_and_check(habit).await {
@@ -302,7 +303,7 @@ impl Transaction {
         }
         // A ranked reservation overlaps only with its like.
         let rank = Request::Rank { early: None, later: Vec::new() };
-        let is_among_ranked = habit.is_some_and(|it| it.ranking.is_trusted())
+        let is_among_ranked = habit.is_some_and(|it| it.courses.has_lately_ranked())
             && self.request_raw(rank).await? == Reply::Noted;
         if self.state().attempt.premises.has_rows() && !self.lock_assumed(Sequel::Rollback).await? {
             return Ok(false);

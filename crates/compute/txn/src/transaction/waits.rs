@@ -121,6 +121,11 @@ impl Waits {
         !self.is_unrepeatable && !self.is_dated && Shortcut::PremisesAfterWaits.is_on()
     }
 
+    /// Whether it could be dropped and run again at once, and no one could tell.
+    pub fn may_be_repeated(&self) -> bool {
+        !self.has_waited && !self.is_past_an_answer
+    }
+
     /// Whether a premise may join those about rows that it has, if it `has_rows`.
     pub fn allow_premise(&self, has_rows: bool) -> bool {
         // An insert that it has left behind was assumed before the wait.
@@ -267,7 +272,8 @@ impl Transaction {
             let is_ahead = attempt.is_far_ahead() || is_among_others && attempt.may_be_sent_back();
             (is_ahead, attempt.waits.is_conditional && !attempt.premises.has_rows())
         };
-        Proviso { is_ahead: is_ahead && !self.joins_crowd(needs), is_conditional }
+        let could_rank = self.state().attempt.rank_notes.could_rank;
+        Proviso { is_ahead: is_ahead && !self.joins_crowd(needs), is_conditional, could_rank }
     }
 
     /// Its guesses were not at fault, so the second run may make some too.
@@ -281,7 +287,7 @@ impl Transaction {
     }
 
     pub(super) fn joins_crowd(&self, needs: &[KeyLock]) -> bool {
-        let is_sharing = self.state().attempt.premises.ranking == Ranking::Sharing;
+        let is_sharing = matches!(self.state().attempt.premises.ranking, Ranking::Sharing(_));
         needs.iter().any(|(row, _, premise)| {
             (is_sharing || matches!(premise, Premise::Successor { .. }))
                 && self.0.engine.is_crowded(row)
