@@ -66,9 +66,11 @@ pub fn run_store(
             DataDirectory::check_key(&options.dir, key.as_ref())?;
             return Ok(None);
         }
-        let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
         let http = process::listen(&options.http).await?;
+        let mut listener = Listener::bind(&options.listen, secret.clone()).await?;
         let directory = DataDirectory::open(&options.dir)?.with_key(key.as_ref())?;
+        // Before the listener gets to run. The control plane tells the format only once it has a leader.
+        secret.require_format(directory.format());
         let (mut signals, monitored) = (StopSignals::catch()?, Arc::new(OnceLock::new()));
         http::start(http, monitored.clone(), console, tidepool_pgwire::self_signed_tls()?)?;
 

@@ -26,16 +26,23 @@ const MAGIC: &[u8; 8] = b"tidepool";
 const LONGEST_GRACE: Duration = Duration::from_secs(10);
 
 /// What a link was made with. It ends once that secret is no longer valid, so that a leaked one opens nothing.
+/// It also ends once the cluster is in a format that the other end does not know.
 #[derive(Clone)]
 pub(crate) struct Admission {
     key: Key,
     /// It differs from link to link, so that a process never loses all of them at once.
     grace: Duration,
+    secret: Secret,
+    their_newest: Format,
 }
 
 impl Admission {
-    pub fn has_ended(&self) -> bool {
-        self.key.has_been_retired_for(self.grace)
+    /// Why it has ended, if it has.
+    pub fn end(&self) -> Option<&'static str> {
+        if self.their_newest < *self.secret.formats().start() {
+            return Some("the other end does not know the cluster's format");
+        }
+        self.key.has_been_retired_for(self.grace).then_some("its secret is no longer valid")
     }
 }
 
@@ -131,6 +138,7 @@ struct Handshake<'secret> {
     /// Everything said before the proofs.
     transcript: Vec<u8>,
     encrypt: bool,
+    their_newest: Format,
 }
 
 impl<'secret> Handshake<'secret> {
@@ -143,7 +151,8 @@ impl<'secret> Handshake<'secret> {
             _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"reno");
         }
         let encrypt = secret.encrypt_loopback || !on_loopback;
-        Ok(Handshake { stream, secret, transcript: Vec::new(), encrypt })
+        let (transcript, their_newest) = Default::default();
+        Ok(Handshake { stream, secret, transcript, encrypt, their_newest })
     }
 
     fn opening(&self) -> Vec<u8> {
@@ -165,6 +174,7 @@ impl<'secret> Handshake<'secret> {
         } else if their_newest < least {
             return Err(NetError::TheyAreTooOld { needed: least, known: their_newest });
         }
+        self.their_newest = their_newest;
         self.encrypt |= self.read(1 + 32).await?[0] != 0;
         Ok(())
     }
@@ -196,6 +206,8 @@ impl<'secret> Handshake<'secret> {
         }
         let fraction = f64::from(key.derive("grace", &self.transcript)[0]) / 256.0;
         let grace = LONGEST_GRACE.mul_f64(fraction);
-        Ok(Link::start(self.stream, session, greeting, Admission { key, grace }))
+        let (secret, their_newest) = (self.secret.clone(), self.their_newest);
+        let admission = Admission { key, grace, secret, their_newest };
+        Ok(Link::start(self.stream, session, greeting, admission))
     }
 }

@@ -414,8 +414,8 @@ impl Shared {
         let receiver_waits = self.receiver_waits.load(Relaxed);
         if receiver_waits && self.silent_beats.fetch_add(1, Relaxed) >= MAX_SILENT_BEATS {
             self.close(&mut output, "the other end fell silent");
-        } else if self.admission.has_ended() {
-            self.close(&mut output, "its secret is no longer valid");
+        } else if let Some(reason) = self.admission.end() {
+            self.close(&mut output, reason);
         }
         if !output.flushed_since_beat && output.closed.is_none() {
             output.queued.extend_from_slice(&HEARTBEAT.to_le_bytes());

@@ -50,7 +50,7 @@ impl Secret {
         self.cluster.get().copied()
     }
 
-    /// From now on, refuses links with processes that don't know `format`.
+    /// From now on, refuses links with processes that don't know `format`, and ends those that it has.
     pub fn require_format(&self, format: Format) {
         self.least_format.fetch_max(format.0, Relaxed);
     }

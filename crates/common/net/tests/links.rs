@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidepool_base::{Incarnation, StoreId};
+use tidepool_base::{Format, Incarnation, StoreId};
 use tidepool_net::{Dialer, Greeting, Link, Listener, NetError, Party, Secret, Service, connect};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -152,4 +153,15 @@ async fn a_peer_that_does_not_read_costs_bounded_memory() {
     (0..300).for_each(|_| caller.sender.send(&frame));
     assert!(caller.sender.is_closed());
     assert_eq!(caller.sender.unsent_bytes(), 0);
+}
+
+#[tokio::test]
+async fn a_link_ends_when_the_cluster_moves_to_a_format_that_the_other_end_does_not_know() {
+    let own = secret(b'a');
+    let mut listener = Listener::bind("127.0.0.1:0", own.clone()).await.unwrap();
+    let _theirs = connect(&listener.address().to_string(), &secret(b'a'), GREETING).await.unwrap();
+    let mut ours = listener.accept().await;
+    own.require_format(Format(Format::NEWEST.0 + 1));
+    let ending = tokio::time::timeout(Duration::from_secs(30), ours.receiver.receive());
+    assert!(ending.await.expect("it ends").is_err());
 }

@@ -48,8 +48,10 @@ pub struct LeaseClient {
     timely_answers: BTreeMap<StoreId, Moment>,
     /// Of the map that names those voters.
     map_version: Version,
-    /// The newest that any keeper has sent.
+    /// The newest that any keeper has sent. It is empty until most voters have sent one.
     state: State,
+    /// What each has sent until then.
+    first_states: BTreeMap<StoreId, State>,
     phase: Phase,
     token: u64,
     surrendered: Option<Incarnation>,
@@ -111,6 +113,7 @@ impl LeaseClient {
             timely_answers: BTreeMap::new(),
             map_version: 0,
             state: State::default(),
+            first_states: BTreeMap::new(),
             phase: Phase::Outside(Outside::default()),
             token: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
             surrendered: None,
@@ -206,6 +209,9 @@ impl LeaseClient {
             self.timely_answers.insert(from, now);
         }
         match (response, &mut self.phase) {
+            (Ok(Response::State(state)), _) if ours.is_none() => {
+                self.handle_first_state(now, from, state)
+            }
             (Ok(Response::State(state)), _) => self.handle_state(now, state),
             (Ok(Response::Grant(grant)), Phase::Member(me))
                 if (Some(grant.cluster), grant.incarnation) == (ours, me.incarnation) =>
@@ -392,6 +398,21 @@ impl LeaseClient {
         } else {
             return None;
         })
+    }
+
+    /// A voter that is cut off may be far behind, and a new process has nothing to tell that by.
+    fn handle_first_state(&mut self, now: Moment, from: StoreId, state: State) {
+        let cluster = state.cluster;
+        self.handle_map(&state.map());
+        self.first_states.insert(from, state);
+        let told = self.unanswered.keys().filter_map(|voter| self.first_states.get(voter));
+        let told = Vec::from_iter(told.filter(|it| cluster.is_some() && it.cluster == cluster));
+        if told.len() > self.unanswered.len() / 2
+            && let Some(newest) = told.into_iter().max_by_key(|it| it.revision).cloned()
+        {
+            self.first_states.clear();
+            self.handle_state(now, newest);
+        }
     }
 
     fn handle_state(&mut self, now: Moment, state: State) {

@@ -946,3 +946,19 @@ fn the_last_build_returns_if_its_successor_never_comes() {
     cluster.run_until(3000, |cluster| cluster.serving() == 2);
     assert_eq!((cluster.state.build(), cluster.state.successor()), (Some(Build::default()), None));
 }
+
+#[test]
+fn a_new_node_does_not_go_by_a_voter_that_was_left_behind() {
+    let mut cluster = Cluster::of(2);
+    cluster.elect(1);
+    cluster.isolated.insert(0);
+    cluster.start("second to last");
+    cluster.run_until(2000, |cluster| cluster.serving() == 3);
+    let present = cluster.state.revision;
+    cluster.start("last");
+    cluster.nodes[3].stores = 1;
+    cluster.run(500);
+    assert_eq!(cluster.nodes[3].client.state(), &State::default());
+    cluster.nodes[3].stores = 2;
+    cluster.run_until(500, |cluster| cluster.nodes[3].client.state().revision >= present);
+}

@@ -60,7 +60,7 @@ pub struct ControlStatus {
     pub is_blank: bool,
     pub term: Term,
     pub leader: Option<StoreId>,
-    /// As far as this store has applied it.
+    /// As far as this store has applied it. After a boot it is empty until the store has caught up.
     pub state: State,
     /// Only the leader has these.
     pub leases: Option<Vec<LeaseReport>>,

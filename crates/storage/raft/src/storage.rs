@@ -126,19 +126,33 @@ fn append(entries: Vec<EntryOf<Types>>) -> impl FnOnce(&mut Record) {
 }
 
 /// Holds the applied state, and publishes it to whoever watches.
+///
+/// **Invariant: it publishes no state that is older than one that was committed before this boot.** The snapshot and
+/// the entries after it are the cluster's past, and whoever acted on them would undo what has been done since.
 #[derive(Clone)]
 pub(crate) struct Machine {
     log: Log,
     applied: SnapshotMetaOf<Types>,
     state: State,
+    /// The end of the recovered log, which has all that was committed. If it is never committed, a later leader's first entry passes it.
+    recovered: Option<LogIdOf<Types>>,
     published: watch::Sender<State>,
 }
 
 impl Machine {
     pub fn new(log: Log, published: watch::Sender<State>) -> Machine {
-        let (applied, state) = log.record().snapshot.unwrap_or_default();
-        published.send_replace(state.clone());
-        Machine { log, applied, state, published }
+        let record = log.record();
+        let recovered = record.last_log_id();
+        let (applied, state) = record.snapshot.unwrap_or_default();
+        let machine = Machine { log, applied, state, recovered, published };
+        machine.publish();
+        machine
+    }
+
+    fn publish(&self) {
+        if self.applied.last_log_id >= self.recovered {
+            self.published.send_replace(self.state.clone());
+        }
     }
 
     async fn save(&self) -> io::Result<()> {
@@ -183,7 +197,7 @@ impl RaftStateMachine<Types> for Machine {
             if let EntryPayload::Membership(voters) = entry.payload {
                 self.applied.last_membership = StoredMembership::new(Some(entry.log_id), voters);
             }
-            self.published.send_replace(self.state.clone());
+            self.publish();
             if let Some(responder) = responder {
                 responder.send(());
             }
@@ -201,7 +215,7 @@ impl RaftStateMachine<Types> for Machine {
         state: State,
     ) -> io::Result<()> {
         (self.applied, self.state) = (meta.clone(), state);
-        self.published.send_replace(self.state.clone());
+        self.publish();
         self.save().await
     }
 

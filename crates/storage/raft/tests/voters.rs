@@ -377,3 +377,19 @@ fn a_late_store_whose_log_has_outgrown_that_of_two_old_disks_takes_theirs() {
     let state = voters.advance();
     voters.all_reach(&state);
 }
+
+#[test]
+fn a_cold_start_shows_no_state_of_the_past() {
+    let mut voters = Voters::created();
+    // Enough for a snapshot, and some entries after it.
+    (0..40).for_each(|_| _ = voters.advance());
+    let last = voters.advance();
+    voters.all_reach(&last);
+    (0..3).for_each(|store| voters.stop(store));
+    (0..3).for_each(|store| voters.start(store));
+    eventually(|| {
+        let revisions = [0, 1, 2].map(|store| voters.status(store).unwrap().state.revision);
+        assert!(revisions.iter().all(|it| [0, last.revision].contains(it)), "{revisions:?}");
+        !revisions.contains(&0)
+    });
+}

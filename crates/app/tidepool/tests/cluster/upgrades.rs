@@ -1,9 +1,12 @@
 //! Rollouts, and nodes of two builds. `scripts/try-upgrade` does the same with two real ones.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use tidepool_base::Format;
 use tidepool_testbed::{Background, Cluster, eventually, fail, rows, succeed};
 
 use crate::{Load, TIDEPOOL, words};
@@ -181,4 +184,21 @@ fn a_node_without_the_members_program_waits_until_the_last_has_stopped() {
     NODES.into_iter().for_each(|name| cluster.wait_until_ready(name));
     assert!(shows(&format!("build {OTHER}")));
     load.finish();
+}
+
+#[test]
+fn a_store_turns_the_last_release_away_before_it_has_heard_of_its_peers() {
+    let cluster = Cluster::start(TIDEPOOL, &["--nodes", "1"]);
+    cluster.down();
+    cluster.restart("store0");
+    let store = cluster.process("store0");
+    eventually("it says what it waits for", || {
+        store.obstacle().is_some_and(|it| !it.contains("does not answer"))
+    });
+    let mut call = TcpStream::connect(&store.listen).unwrap();
+    let formats = [Format::OLDEST.0; 2];
+    call.write_all(&[&b"tidepool"[..], &formats, &[0; 34]].concat()).unwrap();
+    let mut opening = [0; 9];
+    call.read_exact(&mut opening).unwrap();
+    assert_eq!(Format(opening[8]), Format::NEWEST);
 }

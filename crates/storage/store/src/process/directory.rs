@@ -164,6 +164,11 @@ impl DataDirectory {
         Ok(names.iter().flatten().any(|name| name.ends_with(super::files::SEGMENT_SUFFIX)))
     }
 
+    /// As it was marked when it was opened.
+    pub fn format(&self) -> Format {
+        self.format
+    }
+
     pub fn marker(&self) -> Marker {
         Marker { directory: self.path.clone(), format: Mutex::new(self.format) }
     }
