@@ -227,7 +227,9 @@ impl Share {
         if self.role == Role::Holder {
             self.hear_warrant(seat, word);
             self.catch_up.has_unwell_peer |= !word.is_whole;
-            self.write_off(replica, word.misses.filter(|_| word.is_whole));
+            // One that wakes from a pause takes itself for whole until it hears that it is written off.
+            let is_current = self.is_run_of(seat, (peer, word.standing.boots[seat]));
+            self.write_off(replica, word.misses.filter(|_| word.is_whole && is_current));
         }
     }
 

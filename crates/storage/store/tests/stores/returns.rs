@@ -108,6 +108,28 @@ fn so_does_one_that_was_only_cut_off_beside_a_peer_that_falls_silent() {
 }
 
 #[test]
+fn so_does_one_that_wakes_and_misses_the_dead_peer_before_it_hears_of_its_own_write_off() {
+    for bytes_per_step in [1, 3, 10] {
+        let mut cluster = Cluster::with(4, 0);
+        let [a, b, c] = cluster.holders_of_page_0();
+        cluster.run(600);
+        cluster.isolate(c);
+        cluster.set(a, c, Weather::Held);
+        cluster.run(7000);
+        cluster.save(1, image(0, 1, "without it"));
+        cluster.kill(b);
+        // It reads the old heartbeats that have waited for it.
+        cluster.set(a, c, Weather::Slow(bytes_per_step));
+        cluster.set(c, a, Weather::Clear);
+        cluster.run(2000);
+        cluster.heal();
+        cluster.run(2000);
+        assert!(cluster.status(c).is_ready(), "{}", cluster.describe());
+        assert_eq!(cluster.read(2, 0), "without it");
+    }
+}
+
+#[test]
 fn so_does_a_successor_that_was_seated_as_the_peer_died() {
     let (mut cluster, [a, b, _]) = with_one_written_off(Cluster::with(4, 0));
     let slice = cluster.map.slice_of_page(page(0));
