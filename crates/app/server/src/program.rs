@@ -17,7 +17,7 @@ use std::{env, io};
 use parking_lot::Mutex;
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Deserializer, Serialize};
-use tidepool_base::Build;
+use tidepool_base::{Build, Format};
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -26,6 +26,7 @@ const HTTP_VARIABLE: &str = "TIDEPOOL_PREDECESSOR_HTTP_SOCKET";
 const VERSION_PATIENCE: Duration = Duration::from_millis(1500);
 pub(crate) const REHEARSAL_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) const NO_PROGRAM: &str = "does not have its program";
+const FORMAT_OF_0_6: Format = Format(16);
 const CHECK_FILES: &str = "--check-files";
 
 /// The crate's build script works it out.
@@ -38,6 +39,8 @@ pub fn this_build() -> Build {
 /// What a process that has ended its work is to run next.
 pub struct Successor {
     program: PathBuf,
+    /// The newest that it knows.
+    format: Format,
     /// A node's socket for SQL. Clients that come meanwhile wait in its queue.
     listener: Option<OwnedFd>,
     /// Its socket for HTTP. A balancer whose check is refused would hang up on those clients.
@@ -62,7 +65,7 @@ pub struct Programs {
     pub(crate) check_files: bool,
     /// A rollout looks before it begins, and again while clients wait.
     #[arg(skip)]
-    last_found: Arc<Mutex<Option<(Build, FileVersion)>>>,
+    last_found: Arc<Mutex<Option<(Build, FileVersion, Format)>>>,
 }
 
 /// A file's device, its inode, and when it was last changed.
@@ -74,11 +77,15 @@ impl Programs {
         let started_by = env::args_os().next().map(PathBuf::from);
         for program in [self.programs.join(build.to_string())].into_iter().chain(started_by) {
             let file = program.metadata().ok();
-            let found = file.map(|it| (build, (it.dev(), it.ino(), it.ctime(), it.ctime_nsec())));
-            let is_known = found.is_some() && found == *self.last_found.lock();
-            if is_known || is_of_build(&program, build).await {
-                *self.last_found.lock() = found;
-                return Some(Successor::of(program));
+            let file = file.map(|it| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec()));
+            let known = self.last_found.lock().filter(|it| (it.0, Some(it.1)) == (build, file));
+            let format = match known {
+                Some((.., format)) => Some(format),
+                None => format_if_of_build(&program, build).await,
+            };
+            if let Some(format) = format {
+                *self.last_found.lock() = file.map(|file| (build, file, format));
+                return Some(Successor::of(program, format));
             }
         }
         None
@@ -88,13 +95,15 @@ impl Programs {
     pub(crate) async fn find_and_rehearse(&self, build: Build) -> Result<Successor, String> {
         let successor = self.find(build).await.ok_or(NO_PROGRAM)?;
         let rehearsal = async {
-            // A release without that flag can still judge the others, and this program then looks at the files.
-            let can_check = !successor.is_release_0_6().await?;
-            let checker = if can_check { &successor } else { &Successor::this_program() };
-            run_with(&checker.program, CHECK_FILES).await
+            if !successor.is_release_0_6() {
+                return run_with(&successor.program, CHECK_FILES).await;
+            }
+            // It can still judge the flags, and this program then looks at the files.
+            run_with(&successor.program, "--help").await?;
+            run_with(&Successor::this_program().program, CHECK_FILES).await
         };
         match timeout(REHEARSAL_PATIENCE, rehearsal).await.unwrap_or(Err("it hangs".into())) {
-            Ok(_) => Ok(successor),
+            Ok(()) => Ok(successor),
             Err(cause) => {
                 tracing::error!(%build, cause, "that build could not start here");
                 Err(format!("could not start again ({cause})"))
@@ -126,48 +135,47 @@ impl Readiness {
     }
 }
 
-/// With this process's command line and one more flag. Returns its output, or else its error.
-async fn run_with(program: &Path, flag: &str) -> Result<String, String> {
+/// With this process's command line and one more flag. Returns its error, if it fails.
+async fn run_with(program: &Path, flag: &str) -> Result<(), String> {
     let mut command = Command::new(program);
     command.args(env::args_os().skip(1)).arg(flag).stdin(Stdio::null()).kill_on_drop(true);
     let output = command.output().await.map_err(|error| error.to_string())?;
     if output.status.success() {
-        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+        return Ok(());
     }
     let said = String::from_utf8_lossy(&output.stderr);
     let error = said.lines().rev().find_map(|it| it.strip_prefix("error: "));
     Err(error.map_or_else(|| output.status.to_string(), str::to_owned))
 }
 
-async fn is_of_build(program: &Path, build: Build) -> bool {
+/// The newest format that the program says it knows, if it is of that build. Release 0.6 names none.
+async fn format_if_of_build(program: &Path, build: Build) -> Option<Format> {
     let mut command = Command::new(program);
     command.arg("--version").stdin(Stdio::null()).kill_on_drop(true);
-    matches!(timeout(VERSION_PATIENCE, command.output()).await,
-        Ok(Ok(output)) if String::from_utf8_lossy(&output.stdout).contains(&build.to_string()))
+    let output = timeout(VERSION_PATIENCE, command.output()).await.ok()?.ok()?;
+    let version = String::from_utf8_lossy(&output.stdout);
+    let named = version.split_once("format ").and_then(|it| it.1.split(',').next()?.parse().ok());
+    version.contains(&build.to_string()).then(|| named.map_or(FORMAT_OF_0_6, Format))
 }
 
 impl Successor {
     /// Also if its file has been replaced.
     pub(crate) fn this_program() -> Successor {
-        Successor::of("/proc/self/exe".into())
+        Successor::of("/proc/self/exe".into(), Format::NEWEST)
     }
 
-    fn of(program: PathBuf) -> Successor {
-        Successor { program, listener: None, http: None, is_cleared: false }
+    fn of(program: PathBuf, format: Format) -> Successor {
+        Successor { program, format, listener: None, http: None, is_cleared: false }
     }
 
     /// That release can't check its files, and binds its port for HTTP itself.
-    async fn is_release_0_6(&self) -> Result<bool, String> {
-        Ok(!run_with(&self.program, "--help").await?.contains(CHECK_FILES))
+    fn is_release_0_6(&self) -> bool {
+        self.format == FORMAT_OF_0_6
     }
 
-    pub(crate) async fn with_http(self, socket: OwnedFd) -> Successor {
-        let takes_it = timeout(VERSION_PATIENCE, self.is_release_0_6()).await == Ok(Ok(false));
-        Successor { http: takes_it.then_some(socket), ..self }
-    }
-
-    pub(crate) fn with(self, listener: OwnedFd, is_cleared: bool) -> Successor {
-        Successor { listener: Some(listener), is_cleared, ..self }
+    pub(crate) fn with(self, listener: OwnedFd, http: OwnedFd, is_cleared: bool) -> Successor {
+        let http = (!self.is_release_0_6()).then_some(http);
+        Successor { listener: Some(listener), http, is_cleared, ..self }
     }
 
     pub fn program(&self) -> &Path {

@@ -104,13 +104,20 @@ impl Rollout<'_> {
             let status = it.stores.get(&id)?.status.as_ref().ok();
             status.filter(|it| it.build == this_build()).map(|it| it.obstacle())
         };
-        // It may take any time to read its disk and catch up, as long as it answers.
+        // It may take any time to read its disk and catch up, as long as it answers and the cluster serves.
+        let (what, mut reminder) =
+            (format!("store {id} to run this build"), Instant::now() + REMINDER);
         loop {
-            let status = self
-                .wait_for(&format!("store {id} to run this build"), |it| status_in(it).is_some())
-                .await?;
-            if status_in(&status) == Some(None) {
+            let is_under_way = |it: &ClusterStatus| match status_in(it) {
+                Some(Some(_)) => it.health.is_up || it.stores.len() == 1,
+                ready => ready.is_some(),
+            };
+            let Some(Some(obstacle)) = status_in(&self.wait_for(&what, is_under_way).await?) else {
                 return Ok(());
+            };
+            if Instant::now() > reminder {
+                tracing::info!("store {id} is not ready yet: {obstacle}");
+                reminder = Instant::now() + REMINDER;
             }
             sleep(POLL).await;
         }

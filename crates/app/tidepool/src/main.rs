@@ -160,7 +160,8 @@ fn main() -> ExitCode {
 
 /// A process asks this of the program that it is to become.
 fn version() -> &'static str {
-    format!("{} (build {})", env!("CARGO_PKG_VERSION"), tidepool_server::this_build()).leak()
+    let (format, build) = (tidepool_base::Format::NEWEST, tidepool_server::this_build());
+    format!("{} (format {format}, build {build})", env!("CARGO_PKG_VERSION")).leak()
 }
 
 /// Some errors quote their cause, and some leave that to whoever prints them.

@@ -150,11 +150,10 @@ pub fn run_node(
         tokio::spawn(node.clients.clone().keep_time());
         tokio::spawn(memory::Guard::new(&node.options)?.keep_watch(node.clone()));
         let succeeding = async {
-            let successor = tokio::select! {
+            tokio::select! {
                 successor = node.find_successor() => successor,
                 () = node.open_door_when_serving() => node.find_successor().await,
-            };
-            successor.with_http(http_heirloom).await
+            }
         };
         tokio::select! {
             successor = succeeding => {
@@ -165,7 +164,7 @@ pub fn run_node(
                 // A signal that has come meanwhile would be lost with this program.
                 let is_stopped = signals.next().now_or_never().is_some();
                 let is_cleared = node.is_cleared();
-                return Ok((!is_stopped).then(|| successor.with(heirloom, is_cleared)));
+                return Ok((!is_stopped).then(|| successor.with(heirloom, http_heirloom, is_cleared)));
             }
             () = signals.next() => {}
             () = node.drain_requested.notified() => {}

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tidepool_base::Build;
+use tidepool_membership::timing::LEASE;
 use tidepool_net::now;
 use tokio::time::sleep;
 
@@ -60,6 +61,8 @@ impl Process {
         self.standing.lock().expect_rollout();
         self.door_is_open.send_replace(false);
         self.supervisor.lock().stop_joining();
+        // A client that is sent away must find every door shut. Within a lease, each node has heard the news or stopped serving.
+        wait_at_most(LEASE, || self.supervisor.lock().incarnation().is_none()).await;
         self.clients.drain(TRANSACTION_GRACE).await;
         self.supervisor.lock().fall_quiet(now());
         wait_at_most(EVICTION_PATIENCE, || self.supervisor.lock().incarnation().is_none()).await;

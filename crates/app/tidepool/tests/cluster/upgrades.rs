@@ -94,6 +94,21 @@ fn a_node_that_starts_as_another_build_becomes_the_members() {
 }
 
 #[test]
+fn up_rescues_the_members_program_if_the_last_release_left_only_a_link_to_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let installed = other_build(directory.path());
+    let cluster = Cluster::start(&installed, &["--nodes", "2"]);
+    let kept = cluster.dir().join("programs").join(OTHER);
+    std::fs::remove_file(&kept).unwrap();
+    std::os::unix::fs::symlink(&installed, &kept).unwrap();
+    std::fs::remove_file(&installed).unwrap();
+    succeed(Command::new("cp").arg(TIDEPOOL).arg(&installed));
+    cluster.kill("node1");
+    cluster.up();
+    assert!(runs(&cluster, "node1", kept));
+}
+
+#[test]
 fn up_keeps_the_members_program_when_another_is_installed_in_its_place() {
     let directory = tempfile::tempdir().unwrap();
     let installed = other_build(directory.path());
@@ -122,6 +137,28 @@ fn a_patient_balancer_hears_nothing_of_a_rollout() {
         }
     }
     assert!(runs(&cluster, "node0", &other));
+}
+
+#[test]
+fn a_client_that_was_let_in_just_before_a_rollout_may_still_log_in() {
+    let patient = [("TIDEPOOL_TOLERATED_SILENCE_MS", "1500")];
+    let cluster = Cluster::start_in(&patient, TIDEPOOL, &["--nodes", "1"]);
+    let (other, node) = (other_build(cluster.scratch()), cluster.process("node0"));
+    let mut rollout = Background::start(&mut rollout_by(&other, &cluster));
+    let mut last_open = Instant::now();
+    while !rollout.error_line().contains("saving the") {}
+    let mut client = TcpStream::connect(node.sql.as_ref().unwrap()).unwrap();
+    eventually("the node makes way", || {
+        let looked = Instant::now();
+        let is_open = !node.log_tail(50).contains("making way");
+        last_open = if is_open { looked } else { last_open };
+        !is_open
+    });
+    client.write_all(b"\0\0\0\x17\0\x03\0\0user\0tidepool\0\0").unwrap();
+    let mut kind = [0];
+    let is_asked_for_a_password = client.read_exact(&mut kind).is_ok() && kind == *b"R";
+    // The grace may run out on a slow machine.
+    assert!(is_asked_for_a_password || last_open.elapsed() >= Duration::from_millis(250));
 }
 
 #[test]

@@ -112,6 +112,8 @@ impl Cluster {
     /// Lets every process find `program` when the cluster asks for its `build`.
     pub fn offer(&self, program: &Path, build: &str) -> Result<(), Error> {
         let directory = self.dir.join(programs::DIRECTORY);
+        let pids = self.manifest.processes.iter().filter_map(Process::find);
+        programs::rescue(&directory, pids).map_err(Error::at(&directory))?;
         programs::keep(&directory, program, build).map_err(Error::at(&directory))
     }
 

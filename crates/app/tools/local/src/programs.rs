@@ -4,11 +4,29 @@ use std::cmp::Reverse;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 pub(crate) const DIRECTORY: &str = "programs";
 /// As many as the package keeps.
 const KEPT: usize = 4;
+
+/// Release 0.6 left links to the installed program, which may have been replaced since. The processes in `pids` still have theirs.
+pub(crate) fn rescue(directory: &Path, pids: impl Iterator<Item = u32> + Clone) -> io::Result<()> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    for link in Vec::from_iter(entries.filter(|it| it.path().is_symlink())) {
+        let build = link.file_name().to_string_lossy().into_owned();
+        let is_of_build = |program: &PathBuf| {
+            let version = Command::new(program).arg("--version").output();
+            version.is_ok_and(|it| String::from_utf8_lossy(&it.stdout).contains(&build))
+        };
+        let mut running = pids.clone().map(|pid| PathBuf::from(format!("/proc/{pid}/exe")));
+        if let Some(program) = running.find(is_of_build) {
+            keep(directory, &program, &build)?;
+        }
+    }
+    Ok(())
+}
 
 /// The file itself is kept, and not its path, since the next build may be installed there.
 pub(crate) fn keep(directory: &Path, program: &Path, build: &str) -> io::Result<()> {
