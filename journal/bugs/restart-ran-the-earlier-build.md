@@ -13,6 +13,7 @@ brought back 0.6's own bugs, among them its lossy recovery, and the next format 
 **Fix.**
 
 - A store publishes no state until it has applied the end of its recovered log, or a later leader's entry. That covers nodes, tools and the store's own map and format.
+- A tool takes no empty state for an answer.
 - A node takes its first state from a majority of the voters. After that it only ever took newer ones.
 - A store requires the format of its directory's marker from its start. A link ends once its other end is too old, also one that was made before the upgrade.
 

@@ -13,7 +13,6 @@ import sys
 import tempfile
 import threading
 import time
-import urllib.request
 
 from harness import PASSWORD, PORT, TIDEPOOL, same
 from pgwire import Conn, Lost
@@ -68,9 +67,6 @@ class Ledger:
                 c = None
                 time.sleep(0.05)
             time.sleep(s.pause)
-
-    def standstill(s):
-        return time.time() - s.last
 
     def flows(s, seconds=30, count=200):
         "Whether so many more payments succeed in that time. They touch nearly every slice."
@@ -289,17 +285,6 @@ class Yard:
     def is_whole(s):
         health = s.status()
         return health["is_up"] and health["spare_stores"] > 0 and not health["problems"] and not health.get("healing")
-
-    def is_ready(s, name):
-        try:
-            return (
-                urllib.request.build_opener(urllib.request.ProxyHandler({}))
-                .open(f"http://{s.http(name)}/ready", timeout=1)
-                .status
-                == 200
-            )
-        except OSError:
-            return False
 
     def connect(s, node=0, timeout=60):
         return Conn(f"127.0.0.1:{s.port + node}", "tidepool", PASSWORD, "tidepool", timeout)

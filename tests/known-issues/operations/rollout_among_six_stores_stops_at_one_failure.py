@@ -1,21 +1,20 @@
 """One store's failure during a rollout stops a cluster of six stores for good, as it does one of three.
 
 Six stores are in three zones. While `tidepool rollout` restarts store 0, the machine of store 1 falls silent. Store
-0 then waits for store 1 for good, no payment commits, and only `accept-loss --commits-may-be-lost` ends it. The
-command neither ends nor says anything. In the control the operator stops store 0 by hand, store 1 falls silent
+0 then waits for store 1 for good, no payment commits, and only `accept-loss --commits-may-be-lost` ends it.
+In the control the operator stops store 0 by hand, store 1 falls silent
 while it is away, and the cluster goes on once store 0 is started.
 
 Should: commits go on with no operator.
 
-Promise: docs/upgrading.md limits this to "three stores, or four in three zones", as the README does. The changelog:
+Promise: the changelog:
 "With enough stores, one may die while another restarts, and no operator is needed". (docs/operations.md asks that
 the store was away "for some seconds", which no store of a rollout is.)
 
 Cause (read, not proved): a store returns beside a dead peer only on a warrant, which needs both peers to have
 written it off, swept each other and saved a panel (replica/warrant.rs). `Rollout::replace_store`
 (server/src/rollout.rs) has the store run the new program at once, without waiting for that. So each store of a
-rollout is at risk until it has caught up, however many there are. That function's last loop has no limit and no
-reminder, as long as the store answers.
+rollout is at risk until it has caught up, however many there are.
 """
 
 import signal

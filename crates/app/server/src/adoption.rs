@@ -10,13 +10,18 @@ use tidepool_store_client::COPIES;
 
 use crate::status::{Answers, StoreStatus};
 
-/// Whether the `answers` so far show that `listed` is a list of that cluster's stores.
-pub(crate) fn is_list_of(cluster: ClusterId, listed: &[String], answers: &Answers) -> bool {
+/// Whether the `answers` so far show that `listed` is a list of that cluster's stores. `hearsay` is from its other members.
+pub(crate) fn is_list_of(
+    cluster: ClusterId,
+    listed: &[String],
+    answers: &Answers,
+    hearsay: &Answers,
+) -> bool {
     let is_kin = |status: &StoreStatus| status.clusters().any(|its| its == cluster);
     let mut known = BTreeSet::new();
-    for status in answers.values().flatten().filter(|it| is_kin(it)) {
+    for status in answers.values().chain(hearsay.values()).flatten().filter(|it| is_kin(it)) {
         known.extend(status.map.stores.iter().map(|it| &it.address));
-        known.extend(status.detours.values().chain(&status.listed));
+        known.extend(status.detours.values().chain(&status.known_addresses));
     }
     let (mut answering, mut silent, mut strange) = (0, 0, 0);
     for address in listed {

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use serde::de::DeserializeOwned;
 use tidepool_base::{ClusterId, StoreId};
 use tidepool_membership::State;
@@ -33,6 +34,8 @@ pub struct StoreBook {
     routes: Mutex<Routes>,
     cluster: Arc<OnceLock<ClusterId>>,
     is_named: bool,
+    /// From the unlisted members of a cluster that the listed ones could not prove. It leads to no store.
+    hearsay: Mutex<Answers>,
     warning: Once,
     map: watch::Sender<Arc<StoreMap>>,
     addresses: Addresses,
@@ -44,6 +47,7 @@ impl StoreBook {
             routes: Mutex::new(Routes::new(listed)),
             cluster: Arc::new(named.map(OnceLock::from).unwrap_or_default()),
             is_named: named.is_some(),
+            hearsay: Mutex::default(),
             warning: Once::new(),
             map: watch::Sender::default(),
             addresses: Addresses::in_order(listed),
@@ -67,6 +71,10 @@ impl StoreBook {
     /// What they would be with that map.
     pub(crate) fn addresses_by(&self, map: &StoreMap) -> BTreeMap<StoreId, String> {
         self.routes.lock().addresses(map)
+    }
+
+    pub(crate) fn seek_all_in_the_list(&self, map: &StoreMap) {
+        self.routes.lock().seek_all_in_the_list(map);
     }
 
     pub(crate) fn detours(&self, map: &StoreMap, is_displaced: bool) -> Detours {
@@ -165,7 +173,11 @@ impl StoreBook {
         let stores = self.by_store(answers)?.into_values();
         let states = stores.filter_map(|it| Some(it.status.ok()?.control?.state));
         match (states.max_by_key(|it| it.revision), foreign) {
-            (Some(state), _) => Ok(state),
+            (Some(state), _) if state.cluster.is_some() => Ok(state),
+            // A store that has just started tells no state, which must not pass for one in which nothing has happened.
+            (Some(_), _) => Err(ServerError::Refused(
+                "there is no cluster yet, or its stores are starting".into(),
+            )),
             (None, Some((address, cluster))) => Err(ServerError::ForeignStore { address, cluster }),
             (None, None) => Err(ServerError::Refused("no store answers".into())),
         }
@@ -194,7 +206,15 @@ impl StoreBook {
             Some(&named) => {
                 (named != cluster).then_some(ServerError::ForeignStore { address, cluster })
             }
-            None if is_list_of(cluster, self.routes.lock().listed(), answers) => None,
+            None if is_list_of(
+                cluster,
+                self.routes.lock().listed(),
+                answers,
+                &self.hearsay.lock(),
+            ) =>
+            {
+                None
+            }
             None => Some(ServerError::UnprovedCluster { address, cluster }),
         }
     }
@@ -259,7 +279,7 @@ impl StoreBook {
         };
         let (mut answers, mut asked, mut asking) =
             (Answers::new(), BTreeSet::new(), FuturesUnordered::new());
-        let mut fallbacks = BTreeSet::new();
+        let (mut fallbacks, mut has_inquired) = (BTreeSet::new(), false);
         loop {
             let is_failure = |answer: &Result<StoreStatus, _>| match answer {
                 Ok(status) => self.is_named && self.foreign_cluster_of(status).is_some(),
@@ -272,11 +292,16 @@ impl StoreBook {
             let mut wanted =
                 Vec::from_iter(self.addresses.all().into_values().chain(self.strangers()));
             wanted.extend(fallbacks.iter().cloned());
-            if is_enough(&answers)
-                || answers.len() == most
-                || wanted.iter().all(|it| answers.contains_key(it))
-            {
+            if is_enough(&answers) {
                 return answers;
+            } else if answers.len() == most || wanted.iter().all(|it| answers.contains_key(it)) {
+                if std::mem::replace(&mut has_inquired, true)
+                    || !self.inquire(secret, &answers).await
+                {
+                    return answers;
+                }
+                self.hear(&answers, most);
+                continue;
             }
             wanted.shuffle(&mut rand::rng());
             for address in wanted {
@@ -285,18 +310,45 @@ impl StoreBook {
                 }
             }
             answers.extend(asking.next().await.map(|(address, answer)| match answer {
-                Ok(it)
-                    if fallbacks.contains(&address) && !self.routes.lock().accept_fallback(&it) =>
-                {
-                    (
-                        address.clone(),
-                        Err(ServerError::Refused(format!("{address} has other peers"))),
-                    )
-                }
+                Ok(it) if fallbacks.contains(&address) && !self.accept_fallback(&address, &it) => (
+                    address.clone(),
+                    Err(ServerError::Refused(format!("{address} has other peers"))),
+                ),
                 answer => (address, answer),
             }));
             self.hear(&answers, most);
         }
+    }
+
+    fn accept_fallback(&self, address: &str, status: &StoreStatus) -> bool {
+        let mut routes = self.routes.lock();
+        let is_ours = routes.accept_fallback(address, status);
+        if is_ours {
+            self.addresses.replace(routes.addresses(&self.map()));
+        }
+        is_ours
+    }
+
+    /// Only a store that has moved knows where it was. So if the `answers` leave their cluster unproved, this asks
+    /// its other members. Says whether it did.
+    async fn inquire(&self, secret: &Secret, answers: &Answers) -> bool {
+        if !matches!(self.refusal_of(answers), Some(ServerError::UnprovedCluster { .. })) {
+            return false;
+        }
+        let mut unlisted = BTreeSet::new();
+        for StoreStatus { map, detours, .. } in answers.values().flatten() {
+            let members =
+                map.members().map(|(_, it)| detours.get(&it.address).unwrap_or(&it.address));
+            unlisted.extend(members.filter(|it| !answers.contains_key(*it)).cloned());
+        }
+        let chosen = unlisted.into_iter().sample(&mut rand::rng(), FEW_STORES);
+        let ask = async |address: String| {
+            let answer = ask_store(&address, secret, ForStore::Status).await;
+            (address, answer)
+        };
+        let heard = join_all(chosen.into_iter().map(ask)).await;
+        self.hearsay.lock().extend(heard.into_iter().filter(|it| it.1.is_ok()));
+        true
     }
 
     /// Returns once there is a map.
@@ -354,7 +406,8 @@ impl StoreBook {
         };
         let mut clusters = statuses().filter_map(|status| status.map.cluster);
         let is_meant = |it: &ClusterId| {
-            2 * votes_for(*it) > voices && is_list_of(*it, routes.listed(), answers)
+            2 * votes_for(*it) > voices
+                && is_list_of(*it, routes.listed(), answers, &self.hearsay.lock())
         };
         let cluster = self.cluster.get().copied().or_else(|| clusters.find(is_meant));
         let is_kin = |status: &&StoreStatus| cluster.is_some() && status.map.cluster == cluster;

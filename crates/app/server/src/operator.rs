@@ -147,7 +147,7 @@ impl Operator {
     }
 
     pub async fn cluster(&self) -> Result<ClusterId, ServerError> {
-        self.state().await?.cluster.ok_or(ServerError::Refused("there is no cluster yet".into()))
+        Ok(self.state().await?.cluster.expect("the book gives no state without one"))
     }
 
     /// The newest that any store knows, [by shard](View::by_shard): each has a log, and takes tasks.

@@ -17,6 +17,8 @@ pub(crate) struct Routes {
     listed: Vec<String>,
     /// By the address that was called.
     found: BTreeMap<String, Found>,
+    /// Members that are taken to be somewhere in the list.
+    sought: Vec<StoreId>,
 }
 
 /// What a store of the cluster has said.
@@ -29,7 +31,12 @@ struct Found {
 
 impl Routes {
     pub fn new(listed: &[String]) -> Routes {
-        Routes { listed: listed.to_vec(), found: BTreeMap::new() }
+        Routes { listed: listed.to_vec(), found: BTreeMap::new(), sought: Vec::new() }
+    }
+
+    /// For a displaced store, whose map has no address that it may use. Who is where shows once they answer.
+    pub fn seek_all_in_the_list(&mut self, map: &StoreMap) {
+        self.sought = map.members().map(|(store, _)| store).collect();
     }
 
     pub fn listed(&self) -> &[String] {
@@ -61,14 +68,18 @@ impl Routes {
     }
 
     /// Says whether the store at a fallback has the listed stores for its peers. If so, it has left any other place.
-    pub fn accept_fallback(&mut self, status: &StoreStatus) -> bool {
-        let is_its_peer = |it: &Found| {
-            status.map.store(it.store).is_some_and(|entry| entry.address == it.own_address)
+    pub fn accept_fallback(&mut self, address: &str, status: &StoreStatus) -> bool {
+        // One that has lost its disk gets a map only once it is called.
+        let is_empty = status.data.cluster().is_none() && !status.is_starting();
+        let is_its_peer = |it: &Found| match status.map.store(it.store) {
+            Some(entry) => entry.address == it.own_address,
+            None => is_empty && status.known_addresses.contains(&it.own_address),
         };
         let is_ours = self.listed_stores().any(is_its_peer);
         if is_ours {
             self.found
                 .retain(|_, it| Some(it.store) != status.id || it.own_address == status.address);
+            self.hear(address, status);
         }
         is_ours
     }
@@ -104,12 +115,19 @@ impl Routes {
         let known = Vec::from_iter(listed.iter().map(store_at));
         let is_in_order = listed.len() >= COPIES.min(map.stores.len())
             && (0..).zip(&known).all(|(position, store)| store.is_none_or(|it| it.0 == position));
+        let unfound = self.sought.iter().filter(|it| !known.contains(&Some(**it)));
+        let unclaimed = (0..listed.len()).filter(|it| known[*it].is_none());
+        let guesses = BTreeMap::from_iter(unfound.zip(unclaimed));
         let address_of = |(store, own): (StoreId, &String)| {
             let position = known.iter().position(|it| *it == Some(store));
             if position.is_none() && self.found.get(own).is_some_and(|it| it.store == store) {
                 return Some((store, own.clone()));
             }
-            let position = position.or(is_in_order.then_some(store.0.into()));
+            let guess = match self.sought.is_empty() {
+                true => is_in_order.then_some(store.0.into()),
+                false => guesses.get(&store).copied(),
+            };
+            let position = position.or(guess);
             let address = position.and_then(|position| listed.get(position));
             let advice = advised.get(own).filter(|it| store_at(it).is_none_or(|it| it == store));
             let address = address.or(advice.copied()).unwrap_or(own);
@@ -168,6 +186,7 @@ mod tests {
         Routes {
             listed: listed.iter().map(|it| it.0.into()).collect(),
             found: listed.iter().filter_map(found).collect(),
+            sought: Vec::new(),
         }
     }
 

@@ -54,7 +54,8 @@ pub struct StoreStatus {
     pub newest_format: Format,
     /// How many its `--stores` lists.
     pub stores: usize,
-    pub(crate) listed: Vec<String>,
+    /// Those, and others that its `map` may lack: its own earlier ones, and all that it has been told while it has no map.
+    pub(crate) known_addresses: Vec<String>,
     pub uptime: Duration,
     pub processor_time: Duration,
     pub data: tidepool_store::Status,

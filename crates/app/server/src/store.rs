@@ -7,7 +7,7 @@ mod lobby;
 mod placing;
 mod steps;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::time::SystemTime;
@@ -34,6 +34,7 @@ struct Store {
     marker: Marker,
     data: DataPath,
     milestones: parking_lot::Mutex<BTreeMap<Milestone, SystemTime>>,
+    former_addresses: parking_lot::Mutex<BTreeSet<String>>,
     control: ControlPlane,
     /// Held from reading the map until its next version is committed.
     planning: tokio::sync::Mutex<Planner>,
@@ -161,6 +162,7 @@ impl Store {
             trusts_old_files: options.trust_old_files,
             ..tidepool_store::Config::new(id, rand::random())
         };
+        let former_addresses = BTreeSet::from_iter(directory.former_addresses()).into();
         let data = DataPath::start(directory, config, book.addresses(), secret)?;
         let (milestones, planning, settling, strangers) = Default::default();
         Ok(Arc::new(Store {
@@ -169,6 +171,7 @@ impl Store {
             marker,
             data,
             milestones,
+            former_addresses,
             control,
             planning,
             settling,
@@ -299,13 +302,20 @@ impl Store {
     fn status(&self) -> StoreStatus {
         let mut control = self.control.status();
         control.state.verifier.iter_mut().for_each(String::clear);
+        let (map, mut status) = (self.data.map(), self.arrival.status());
+        status.known_addresses.extend(self.former_addresses.lock().iter().cloned());
+        if map.cluster.is_none() {
+            status
+                .known_addresses
+                .extend(self.book().map().members().map(|it| it.1.address.clone()));
+        }
         self.vouch_for(StoreStatus {
             id: Some(self.id),
             data: self.data.status(),
-            map: self.data.map(),
+            map,
             milestones: self.milestones.lock().clone(),
             control: Some(control),
-            ..self.arrival.status()
+            ..status
         })
     }
 }

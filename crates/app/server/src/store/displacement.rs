@@ -17,7 +17,7 @@ use crate::{ServerError, StoreStatus};
 const START_POLL: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(100);
 pub(super) const UNPLACED: &str = "its directory was last used at another address, and no listed \
-    store tells where the others are now; list them all in --stores, in their order";
+    store tells where the others are now; list them all in --stores";
 
 /// The nodes that may be the original's. They are in a copy's view until they are evicted.
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl Store {
         &self,
         last_incarnation: Incarnation,
     ) -> Result<(), ServerError> {
-        let (book, mut has_warned) = (self.book(), false);
+        let (book, mut has_warned, mut is_seeking) = (self.book(), false, false);
         let strangers = loop {
             let (is_starting, map) = (self.status().is_starting(), self.own_map());
             if map.cluster.is_none() && is_starting {
@@ -77,6 +77,12 @@ impl Store {
                     through: if is_apart { last_incarnation } else { Incarnation::default() },
                     of_twin: of_twin.unwrap_or_default(),
                 };
+            } else if self.arrival.is_listed()
+                && listed.len() >= map.members().count()
+                && !std::mem::replace(&mut is_seeking, true)
+            {
+                // Ids have gaps once stores have been replaced, so a place in the list tells nothing.
+                book.seek_all_in_the_list(&map);
             } else if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!("the store waits, because {UNPLACED}");
             }

@@ -30,11 +30,13 @@ impl Store {
     }
 
     /// Before the map forgets it.
-    pub(super) async fn note_former_address(&self) {
+    pub(super) async fn note_former_address(self: &Arc<Self>) {
         let in_map = self.book().map().store(self.id).map(|it| it.address.clone());
         if let Some(former) = in_map.filter(|it| *it != self.arrival.address) {
-            let file = self.data.directory().former_address_file();
-            tokio::task::spawn_blocking(|| std::fs::write(file, former)).await.ok();
+            self.former_addresses.lock().insert(former.clone());
+            let store = self.clone();
+            let noting = move || store.data.directory().note_former_address(&former);
+            tokio::task::spawn_blocking(noting).await.ok();
         }
     }
 

@@ -56,6 +56,10 @@ impl Arrival {
         }
     }
 
+    pub fn is_listed(&self) -> bool {
+        self.position.is_some()
+    }
+
     pub fn is_listed_as(&self, id: StoreId) -> bool {
         self.position == Some(id)
     }
@@ -72,7 +76,7 @@ impl Arrival {
             build: crate::this_build(),
             newest_format: tidepool_base::Format::NEWEST,
             stores: self.options.cluster.stores.len(),
-            listed: self.options.cluster.stores.clone(),
+            known_addresses: self.options.cluster.stores.clone(),
             uptime: self.started.elapsed(),
             processor_time: process::processor_time(),
             data: Status { logs: lane.clone(), pages: lane },

@@ -6,6 +6,7 @@
 //! id-7                empty; its name gives the store's id, which the journals confirm
 //! lineage             tells this directory from a copy of it
 //! former-address      where the map had this store, if that was elsewhere
+//! earlier-addresses   and where it had it before that, one on each line
 //! logs/  pages/       the segments of each lane
 //! control/            the control plane's
 //! ```
@@ -28,6 +29,7 @@ const OLDEST_READABLE: Format = Format(3);
 const KEY_PREFIX: &str = "encrypted-";
 const ID_PREFIX: &str = "id-";
 const FORMER_ADDRESS: &str = "former-address";
+const EARLIER_ADDRESSES: &str = "earlier-addresses";
 const CONTROL: &str = "control";
 /// A fresh file system is not quite empty.
 const LOST_AND_FOUND: &str = "lost+found";
@@ -179,6 +181,26 @@ impl DataDirectory {
 
     pub fn former_address_file(&self) -> PathBuf {
         self.path.join(FORMER_ADDRESS)
+    }
+
+    /// All that the store has had and left, if they can be read.
+    pub fn former_addresses(&self) -> Vec<String> {
+        let read = |name| fs::read_to_string(self.path.join(name)).unwrap_or_default();
+        let both = [EARLIER_ADDRESSES, FORMER_ADDRESS].map(read);
+        both.iter().flat_map(|it| it.lines()).map(str::to_owned).collect()
+    }
+
+    pub fn note_former_address(&self, address: &str) -> io::Result<()> {
+        let mut earlier = self.former_addresses();
+        earlier.retain(|it| it != address);
+        let contents = [(EARLIER_ADDRESSES, earlier.join("\n")), (FORMER_ADDRESS, address.into())];
+        for (name, text) in contents {
+            let draft = self.path.join(format!("{name}.new"));
+            fs::write(&draft, text)?;
+            File::open(&draft)?.sync_all()?;
+            fs::rename(draft, self.path.join(name))?;
+        }
+        sync_directory(&self.path)
     }
 
     pub fn control(&self) -> PathBuf {
