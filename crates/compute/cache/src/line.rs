@@ -80,7 +80,9 @@ impl HolderKind {
     pub fn is_in_the_way(self, want: &Want) -> bool {
         let overlaps = match (&want.premise, self.effect(), want.awaits) {
             (_, _, Awaits::Sharers) => !self.is_unstamped_sharer(),
-            _ if self.is_ranked != want.is_ranked && !planted!(sql_rank_shares_with_all) => false,
+            _ if self.is_ranked != want.is_ranked && !planted!(sql_rank_shares_with_all) => {
+                self.may_mix && want.may_mix
+            }
             (Premise::Allows { is_exclusive, .. }, Effect::Increment, Awaits::All(needed)) => {
                 self.state >= needed || self.is_shared && !is_exclusive
             }

@@ -331,6 +331,7 @@ impl LockTable {
             outcome,
             Outcome::Granted(_)
                 | Outcome::Entered(_)
+                | Outcome::Mixed
                 | Outcome::Chained { .. }
                 | Outcome::Booked(..)
         );

@@ -495,6 +495,8 @@ pub struct Want {
     pub is_claim: bool,
     /// A shared reservation whose holder draws an id under it. It overlaps only with its like, which the coordinator commits in order.
     pub is_ranked: bool,
+    /// But a ranked one and an unranked one overlap if both have this: a rank that can run again, and a claim that can follow it.
+    pub may_mix: bool,
     /// See [`tidepool_protocol::Proviso::could_rank`].
     pub could_rank: bool,
     /// One of very many: it is not to drag its page to a node that has all the SQL to do already.
@@ -536,6 +538,7 @@ impl Want {
             is_brief: false,
             is_claim: false,
             is_ranked: false,
+            may_mix: false,
             could_rank: false,
             is_bulk: false,
             principal: None,
@@ -669,6 +672,8 @@ pub enum Outcome {
     Dated(Timestamp),
     /// `Refused`, to a ranked reservation on a row that others pass along a chain.
     JoinChain,
+    /// A reservation is granted beside one of the other kind ([`Want::may_mix`]). Nothing that was asked for beside it will do.
+    Mixed,
     /// A lazy increment has this place in its row's line (`bookings.rs`). The row was last written at that time.
     Booked(Place, Timestamp),
 }

@@ -31,6 +31,7 @@ pub struct Holder {
     pub is_brief: bool,
     /// See [`Want::is_ranked`].
     pub is_ranked: bool,
+    pub may_mix: bool,
     /// It took the row from the head of a queue, or then deletes it, or claims the key in order to delete it.
     pub only_takes: bool,
     /// It is in the row's chain, or was until a later writer's install.
@@ -62,6 +63,7 @@ impl Holder {
             mode,
             is_brief: false,
             is_ranked: false,
+            may_mix: false,
             only_takes: false,
             is_chained: false,
             is_entry: false,
@@ -81,6 +83,7 @@ pub struct HolderKind {
     pub mode: LockMode,
     pub state: State,
     pub is_ranked: bool,
+    pub may_mix: bool,
     pub is_chained: bool,
     pub is_entry: bool,
     pub is_stand_in: bool,
@@ -105,6 +108,7 @@ impl Member for Holder {
             mode: self.mode,
             state: self.state,
             is_ranked: self.is_ranked,
+            may_mix: self.may_mix,
             is_chained: self.is_chained,
             is_entry: self.is_entry,
             is_stand_in: self.intent_of.is_some(),
@@ -162,8 +166,9 @@ impl RowLocks {
             _ => {}
         }
         let mut outcome = Outcome::Granted(None);
-        let Want { mode, is_brief, is_ranked, principal, .. } = *want;
-        let mut holder = Holder { is_brief, is_ranked, principal, ..Holder::new(caller, mode) };
+        let Want { mode, is_brief, is_ranked, may_mix, principal, .. } = *want;
+        let mut holder =
+            Holder { is_brief, is_ranked, may_mix, principal, ..Holder::new(caller, mode) };
         match &want.premise {
             // The asker's node has put these in other terms.
             Premise::Late | Premise::Mark | Premise::Held | Premise::Lazy { .. } => {
@@ -251,6 +256,9 @@ impl RowLocks {
                     self.has_had_queue && !is_ranked
                         || *is_exclusive && self.writers().next().is_some(),
                 );
+                if may_mix && self.holders.any(|it| it.may_mix && it.is_ranked != is_ranked) {
+                    outcome = Outcome::Mixed;
+                }
             }
         }
         holder.is_hastened = !want.is_claim && !matches!(outcome, Outcome::Granted(_));

@@ -30,6 +30,7 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
         "rank_is_overtaken",
         "later_draw_was_made_ahead",
         "guessed_course_is_wrong",
+        "claim_is_among_ranks",
         "steps_are_taken_ahead",
         "rank_meets_new_epoch",
         "rank_asks_again",

@@ -40,10 +40,8 @@ impl Coordinator {
                 shard.send(from, Message::Stamps { last: numbers.issue(commits) })
             }
             Message::Sequence(call) => _ = numbers.serve_sequence(shard, from, call),
-            Message::RankedCommit(commit) => {
-                numbers.serve_rank(shard, commit.rank.number, Some((from, commit)))
-            }
-            Message::StepAside { rank } => numbers.serve_rank(shard, rank, None),
+            Message::RankedCommit(commit) => numbers.serve_commit(shard, from, commit),
+            Message::StepAside { rank } => numbers.step_aside(shard, rank),
             Message::Submission(submission) => {
                 sequencer.handle_submission(shard, numbers, from, submission)
             }

@@ -78,14 +78,19 @@ impl Numbers {
         matches!(call, SequenceCall::DrawLast(_)) && dispensed.values.count > 0
     }
 
-    /// With no commit, the rank steps aside.
-    pub fn serve_rank(
+    pub fn serve_commit(
         &mut self,
         shard: &mut Services,
-        rank: u64,
-        commit: Option<(Incarnation, RankedCommit)>,
+        from: Incarnation,
+        mut commit: RankedCommit,
     ) {
-        self.ranks.arrive(rank, commit, shard.now);
+        self.ranks.follow_on_claims(&mut commit.rank, shard.now);
+        self.ranks.arrive(commit.rank.number, Some((from, commit)), shard.now);
+        self.stamp_due_ranks(shard);
+    }
+
+    pub fn step_aside(&mut self, shard: &mut Services, rank: u64) {
+        self.ranks.arrive(rank, None, shard.now);
         self.stamp_due_ranks(shard);
     }
 

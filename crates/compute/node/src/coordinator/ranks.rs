@@ -2,7 +2,8 @@
 //!
 //! A draw that names rows gets the next *rank* (`transactions/ranking.rs`).
 //!
-//! **Invariant.** No rank is stamped after a later one that names one of its rows.
+//! **Invariant.** No rank is stamped after a later one that names one of its rows. Nor is an unheard one after a later one that has
+//! claimed such a row. A heard one needs no such rule, since claims wait for it at the row.
 //!
 //! [`Ranks::stamp`] alone keeps that, by refusing. The rest only makes refusals rare: a commit is *held* until each earlier rank on
 //! its rows has come for its stamp, has stepped aside, or is overdue. Holds point only backwards, and a transaction steps aside before
@@ -28,7 +29,7 @@ const LIMITS_PER_HEARD_RANK: u32 = 25;
 /// `T` is what a commit asks for.
 pub struct Ranks<T> {
     /// By tag: the numbers of its newest ranks, or zero. Empty until the first draw.
-    rows: Vec<[u64; 2]>,
+    rows: Vec<[u64; 3]>,
     /// From the oldest that has not passed.
     drawers: VecDeque<Drawer<T>>,
     /// The number of the first of those.
@@ -43,15 +44,18 @@ pub struct Ranks<T> {
     holds: Option<VecDeque<(Moment, u64)>>,
 }
 
-/// A row's two numbers are an array, which the allocator can hand out zeroed without touching it.
+/// A row's numbers are an array, which the allocator can hand out zeroed without touching it.
 const DRAWN: usize = 0;
 const STAMPED: usize = 1;
+const CLAIMED: usize = 2;
 
 struct Drawer<T> {
     since: Moment,
     is_heard: bool,
     /// How many of those straight before it have yet to pass.
     predecessors: u32,
+    /// It also waits for all earlier ranks, since it can't tell which of them name a row that it has claimed.
+    awaits_all: bool,
     successors: SmallVec<[u64; 2]>,
     stage: Stage<T>,
 }
@@ -82,7 +86,7 @@ impl<T> Ranks<T> {
             self.holds.get_or_insert_default();
         }
         if self.rows.is_empty() {
-            self.rows = vec![[0; 2]; RowTag::COUNT];
+            self.rows = vec![[0; 3]; RowTag::COUNT];
         }
         let (number, mut predecessors) = (self.first + self.drawers.len() as u64, 0);
         for row in rows {
@@ -93,8 +97,39 @@ impl<T> Ranks<T> {
             }
         }
         let (successors, stage) = (SmallVec::new(), Stage::Running);
-        self.drawers.push_back(Drawer { since: now, is_heard, predecessors, successors, stage });
+        self.drawers.push_back(Drawer {
+            since: now,
+            is_heard,
+            predecessors,
+            awaits_all: false,
+            successors,
+            stage,
+        });
         number
+    }
+
+    /// Comes before a commit arrives. It will be held for the earlier drawers of the rows that it has claimed too.
+    pub fn follow_on_claims(&mut self, rank: &mut Rank, now: Moment) {
+        if rank.number == 0 {
+            rank.number = self.draw(&[], false, now);
+        }
+        let number = rank.number;
+        for row in &rank.claimed {
+            if self.unpassed(number).is_none() {
+                return;
+            }
+            let (newest, is_oldest) = (self.rows[row.index()][DRAWN], number == self.first);
+            let Some(other) = self.unpassed(newest).filter(|_| !is_oldest && newest != number)
+            else {
+                continue;
+            };
+            if newest < number {
+                other.successors.push(number);
+            }
+            let drawer = self.unpassed(number).expect("it has yet to pass");
+            let is_new = newest < number || !std::mem::replace(&mut drawer.awaits_all, true);
+            drawer.predecessors += u32::from(is_new);
+        }
     }
 
     /// A commit has come, or with `None` its transaction steps aside. This replaces whatever is held for the rank.
@@ -159,16 +194,21 @@ impl<T> Ranks<T> {
     }
 
     /// Says whether the rank may have the next timestamp, and notes that it has. It may have several.
-    pub fn stamp(&mut self, Rank { number, rows }: &Rank) -> bool {
+    pub fn stamp(&mut self, Rank { number, rows, claimed, is_heard }: &Rank) -> bool {
         if *number < self.oldest {
             return false;
         }
-        let is_overtaken = rows.iter().any(|row| self.rows[row.index()][STAMPED] > *number);
+        let is_overtaken = (rows.iter().map(|row| self.rows[row.index()]))
+            .any(|row| row[STAMPED] > *number || row[CLAIMED] > *number && !is_heard);
         if is_overtaken && !planted!(sql_overtaken_rank_is_stamped) {
             mark!(rank_is_overtaken);
             return false;
         }
         rows.iter().for_each(|row| self.rows[row.index()][STAMPED] = *number);
+        for row in claimed {
+            let newest = &mut self.rows[row.index()][CLAIMED];
+            *newest = (*newest).max(*number);
+        }
         true
     }
 
@@ -183,7 +223,14 @@ impl<T> Ranks<T> {
         while let Some(number) = passing.pop() {
             let drawer = self.unpassed(number).expect("it passes once");
             drawer.stage = Stage::Passed;
-            for number in std::mem::take(&mut drawer.successors) {
+            let mut freed = std::mem::take(&mut drawer.successors);
+            while self.drawers.pop_front_if(|it| matches!(it.stage, Stage::Passed)).is_some() {
+                self.first += 1;
+            }
+            if self.drawers.front_mut().is_some_and(|it| std::mem::take(&mut it.awaits_all)) {
+                freed.push(self.first);
+            }
+            for number in freed {
                 let Some(successor) = self.unpassed(number) else { continue };
                 successor.predecessors -= 1;
                 if let (0, Stage::Held(commit)) = (successor.predecessors, &mut successor.stage) {
@@ -192,9 +239,6 @@ impl<T> Ranks<T> {
                     passing.push(number);
                 }
             }
-        }
-        while self.drawers.pop_front_if(|it| matches!(it.stage, Stage::Passed)).is_some() {
-            self.first += 1;
         }
     }
 }
@@ -212,7 +256,15 @@ mod tests {
         Rank {
             number: ranks.draw(&rows, false, Moment::ZERO + Duration::from_millis(millis)),
             rows,
+            ..Rank::default()
         }
+    }
+
+    fn claiming(ranks: &mut Ranks<u64>, rank: &Rank, row: i64) -> Rank {
+        let claimed = draw(&mut Ranks::numbered_from(1), &[row], 0).rows;
+        let mut rank = Rank { claimed, ..rank.clone() };
+        ranks.follow_on_claims(&mut rank, Moment::ZERO);
+        rank
     }
 
     fn commit(ranks: &mut Ranks<u64>, rank: &Rank) -> Vec<u64> {
@@ -229,6 +281,22 @@ mod tests {
         assert_eq!(commit(ranks, &all[1]), []);
         assert_eq!(commit(ranks, &all[0]), [1, 2, 4]);
         assert!(ranks.drawers.is_empty());
+    }
+
+    #[test]
+    fn a_claim_follows_the_earlier_drawers_of_its_row_and_no_later_one() {
+        let ranks = &mut Ranks::numbered_from(1);
+        let [earlier, own, later] = [&[1][..], &[2], &[1, 2]].map(|rows| draw(ranks, rows, 0));
+        let own = claiming(ranks, &own, 1);
+        assert_eq!(commit(ranks, &own), []);
+        let unranked = claiming(ranks, &Rank::default(), 1);
+        assert_eq!(commit(ranks, &unranked), []);
+        assert_eq!(commit(ranks, &earlier), [1, 2]);
+        assert_eq!(commit(ranks, &later), [3, 4]);
+        assert!(ranks.drawers.is_empty());
+
+        assert!(ranks.stamp(&unranked) && ranks.stamp(&own) && !ranks.stamp(&later));
+        assert!(ranks.stamp(&Rank { is_heard: true, ..later }));
     }
 
     #[test]

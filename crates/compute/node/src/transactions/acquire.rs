@@ -77,6 +77,8 @@ pub struct Item {
     is_disproved: bool,
     /// If its last grant was [`Outcome::Booked`]: its place, and [`Booking::since`].
     booked: Option<(Place, Timestamp)>,
+    /// Its last grant was [`Outcome::Mixed`].
+    pub is_mixed: bool,
     state: State,
 }
 
@@ -100,6 +102,7 @@ impl Item {
             booked: None,
             gap: None,
             is_mark: false,
+            is_mixed: false,
             state: State::Unasked,
         }
     }
@@ -107,6 +110,12 @@ impl Item {
     pub fn in_turn(mut self, turn: Turn, is_ranked: bool) -> Item {
         (self.want.turn, self.want.is_ranked) = (turn, is_ranked);
         self
+    }
+
+    /// Lets it overlap with ranked reservations if it is a brief and shared one, and says so.
+    pub fn let_mix(&mut self) -> bool {
+        self.want.may_mix = self.want.is_brief && is_shared(&self.want.premise);
+        self.want.may_mix
     }
 
     /// See [`Want::incumbent_at`].
@@ -605,7 +614,7 @@ impl Transaction {
             }
             let is_ranked = self.ranking.covers(&premise) && !self.is_rank_heard;
             let mut item = Item::new(row, mode, premise, false).in_turn(turn, is_ranked);
-            item.want.could_rank = self.proviso.could_rank;
+            (item.want.could_rank, item.want.may_mix) = (self.proviso.could_rank, is_ranked);
             item
         };
         let items = locks.into_iter().map(item).collect();
@@ -716,7 +725,7 @@ impl Transaction {
             (Outcome::Released, _) => item.is_disproved,
             (outcome, _) => matches!(outcome, Outcome::Refused),
         };
-        item.booked = None;
+        (item.booked, item.is_mixed) = (None, matches!(outcome, Outcome::Mixed));
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.premise {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
@@ -752,6 +761,7 @@ impl Transaction {
                 self.handover.enter(shard, self.id.number, (row.clone(), location), unstamped);
                 State::Granted { grant: ticket, location, fetched: None }
             }
+            Outcome::Mixed => State::Granted { grant: ticket, location, fetched: None },
             Outcome::Booked(place, changed) => {
                 let since = acquisition.began.expect("it has asked").max(changed);
                 acquisition.items[index].booked = Some((place, since));

@@ -211,6 +211,9 @@ impl Transaction {
         let terms = Terms { is_brief, is_chained: commit.may_pass_on, began: self.began };
         let mut items = claims(&mut commit, terms, shard.config.least_rows_per_gap);
         self.waive_claims(shard, &commit, &mut items);
+        if !commit.may_pass_on && !self.is_rank_heard && !self.phase.is_due() {
+            self.ranking.let_claims_mix(&mut items);
+        }
         // A deletion must follow those who required its row, and they leave no trace on the page.
         let claims_deletion = |write: &Write| {
             write.change == Change::Delete && !matches!(write.claim, Premise::Held | Premise::Mark)
@@ -308,6 +311,10 @@ impl Transaction {
     pub fn handle_claimed(&mut self, shard: &mut Services, commit: Commit, claims: Vec<Item>) {
         let Commit { writes, reads, may_pass_on, is_tentative, schema, redefinition, .. } = commit;
         note_blind_grants(shard, &claims);
+        let is_behind_ranks = self.ranking.note_mixed_claims(&claims);
+        if is_behind_ranks {
+            self.early_stamp.give_up();
+        }
         let mut items = claims.iter();
         let (mut places, mut rest) = (Vec::with_capacity(items.len()), &writes[..]);
         while let Some(write) = rest.first().filter(|it| it.row.tree != TreeId::EVENTS) {
@@ -320,6 +327,7 @@ impl Transaction {
             rest = &rest[rows..];
         }
         let shares_log = !self.early_stamp.is_asked_for()
+            && !is_behind_ranks
             && reads.is_none()
             && self.handover.predecessor().is_none()
             && self.may_share_log(shard, &writes);

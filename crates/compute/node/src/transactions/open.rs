@@ -500,7 +500,7 @@ impl Transactions {
     /// For an epoch that has just opened.
     pub fn ask_for_ranked_stamps(&mut self, shard: &mut Services) {
         self.with_each(
-            |it| it.ranking.awaits_stamp(),
+            |it| it.ranking.awaited_stamp().is_some(),
             |it| it.ranking.ask_again(shard, it.id.number),
         );
     }

@@ -8,6 +8,9 @@
 //! *rank* (`coordinator/ranks.rs`), and no other coordinator will. Others' commits are held for it, so it steps aside before it waits for a lock.
 //! It has shown its client nothing, so if it loses its rank it runs again.
 //!
+//! A commit may also add to a row under which it has drawn nothing, and others have. It then comes after those who drew before it.
+//! One with a rank always names such rows. Any other does if their owners say that it is among ranks, and is never refused.
+//!
 //! The rank of lazy increments (`turns.rs`) is *heard*: that transaction stays open to its client, and fails if it loses the rank.
 //! So it steps aside only when it must, and asks for no early timestamp, which might have to be replaced.
 
@@ -24,6 +27,7 @@ use tidepool_protocol::{
 };
 
 use crate::services::Services;
+use crate::transactions::acquire::Item;
 use crate::transactions::commit::Stage;
 use crate::transactions::{Transaction, Work};
 use crate::transport::message::Message;
@@ -51,10 +55,14 @@ impl RowTag {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Rank {
+    /// Zero for a commit that has drawn under no row. It is numbered when it comes.
     pub number: u64,
     pub rows: RowTags,
+    /// Those that it has added to after its draws.
+    pub claimed: RowTags,
+    pub is_heard: bool,
 }
 
 /// What goes with a draw that is to have a rank. Any other has no rows.
@@ -122,6 +130,11 @@ pub enum Ranking {
         /// The ticket with which it has come for a timestamp, until that is answered.
         asked: Option<Ticket>,
     },
+    /// It has none, but its commit shares a row with some that have.
+    Behind {
+        rank: Rank,
+        asked: Option<Ticket>,
+    },
     /// It can't commit.
     Lost,
     /// See [`Request::ForgoRank`].
@@ -130,7 +143,7 @@ pub enum Ranking {
 
 impl Ranking {
     pub fn is_active(&self) -> bool {
-        !matches!(self, Ranking::None)
+        !matches!(self, Ranking::None | Ranking::Behind { .. })
     }
 
     pub fn is_lost(&self) -> bool {
@@ -156,14 +169,42 @@ impl Ranking {
 
     /// For a draw that SQL is about to see.
     pub fn note_draw(&mut self, number: Option<u64>) {
-        if let (Ranking::Sharing(RankedDraw { rows, .. }), Some(number)) = (&mut *self, number) {
-            let rank = Rank { number, rows: std::mem::take(rows) };
+        if let (Ranking::Sharing(draw), Some(number)) = (&mut *self, number) {
+            let (rows, is_heard) = (std::mem::take(&mut draw.rows), draw.is_heard);
+            let rank = Rank { number, rows, claimed: RowTags::new(), is_heard };
             *self = Ranking::Ranked { rank, is_awaited: true, asked: None };
         }
     }
 
+    /// For a commit that is about to make its claims.
+    pub fn let_claims_mix(&mut self, claims: &mut [Item]) {
+        for item in claims {
+            if item.let_mix()
+                && let Ranking::Ranked { rank, .. } = self
+                && !planted!(sql_claim_passes_ranks)
+            {
+                rank.claimed.push(RowTag::of(&item.row));
+            }
+        }
+    }
+
+    /// For one that has them all. Says whether it now needs a timestamp behind others' ranks.
+    pub fn note_mixed_claims(&mut self, claims: &[Item]) -> bool {
+        let mixed = claims.iter().filter(|it| it.is_mixed).map(|it| RowTag::of(&it.row));
+        let claimed: RowTags = mixed.collect();
+        mark!(claim_is_among_ranks, !claimed.is_empty());
+        if claimed.is_empty() || self.is_active() || planted!(sql_claim_passes_ranks) {
+            return false;
+        }
+        *self = Ranking::Behind { rank: Rank { claimed, ..Rank::default() }, asked: None };
+        true
+    }
+
     /// It keeps its rank unless a later one is stamped meanwhile.
     pub fn step_aside(&mut self, shard: &mut Services) {
+        if matches!(self, Ranking::Behind { .. }) {
+            *self = Ranking::None;
+        }
         if let Ranking::Ranked { rank, is_awaited: is_awaited @ true, .. } = self {
             mark!(rank_steps_aside);
             *is_awaited = false;
@@ -186,10 +227,12 @@ impl Ranking {
     }
 
     pub fn send(&mut self, shard: &mut Services, transaction: u64, errand: Errand) {
-        let Ranking::Ranked { rank, is_awaited, asked } = self else {
+        if let Ranking::Ranked { is_awaited, .. } = self {
+            *is_awaited = false;
+        }
+        let (Ranking::Ranked { rank, asked, .. } | Ranking::Behind { rank, asked }) = self else {
             unreachable!("it has no rank")
         };
-        *is_awaited = false;
         *asked = if let Errand::Stamp(ticket) = errand { Some(ticket) } else { None };
         if asked.is_some() && !shard.standing.is_open() {
             return;
@@ -199,13 +242,17 @@ impl Ranking {
         shard.send(coordinator, Message::RankedCommit(commit));
     }
 
-    pub fn awaits_stamp(&self) -> bool {
-        matches!(self, Ranking::Ranked { asked: Some(_), .. })
+    /// The ticket with which it has asked for a timestamp, until that is answered.
+    pub fn awaited_stamp(&self) -> Option<Ticket> {
+        match *self {
+            Ranking::Ranked { asked, .. } | Ranking::Behind { asked, .. } => asked,
+            _ => None,
+        }
     }
 
     /// For an epoch that has just opened. What was asked before that gets no answer.
     pub fn ask_again(&mut self, shard: &mut Services, transaction: u64) {
-        if let Ranking::Ranked { asked: Some(ticket), .. } = *self {
+        if let Some(ticket) = self.awaited_stamp() {
             mark!(rank_asks_again);
             self.send(shard, transaction, Errand::Stamp(ticket));
         }
@@ -215,7 +262,9 @@ impl Ranking {
         match self {
             Ranking::None | Ranking::Announced { .. } | Ranking::Forgone => {}
             _ if turnover == Turnover::Members => {}
-            Ranking::Sharing(_) if turnover == Turnover::Coordinator => {}
+            Ranking::Sharing(_) | Ranking::Behind { .. } if turnover == Turnover::Coordinator => {}
+            // It makes its claims again.
+            Ranking::Behind { .. } => *self = Ranking::None,
             _ if planted!(sql_rank_outlives_epoch) => *self = Ranking::None,
             _ => {
                 mark!(rank_meets_new_epoch);
@@ -339,7 +388,10 @@ impl Transaction {
         stamp: Option<Timestamp>,
     ) {
         // The commit may have been turned down since, and its transaction be in a second run.
-        let Ranking::Ranked { asked, .. } = &mut self.ranking else { return };
+        let (Ranking::Ranked { asked, .. } | Ranking::Behind { asked, .. }) = &mut self.ranking
+        else {
+            return;
+        };
         asked.take_if(|asked| *asked == ticket);
         match stamp {
             Some(stamp) => {

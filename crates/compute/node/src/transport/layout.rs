@@ -234,6 +234,7 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         is_brief,
         is_claim,
         is_ranked,
+        may_mix,
         could_rank,
         is_bulk,
         principal,
@@ -256,7 +257,7 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         bytes,
         [mode as u8],
         pack([is_brief, is_claim, is_ranked, could_rank, is_bulk, outwaits_ended, is_ahead]),
-        pack([has_line, has_rest]),
+        pack([has_line, has_rest, may_mix]),
     );
     if has_line {
         put_rare(&line, bytes);
@@ -443,7 +444,7 @@ impl<'a> Reader<'a> {
         let mode = *LockMode::ALL.get(usize::from(head.byte()?))?;
         let [is_brief, is_claim, is_ranked, could_rank, is_bulk, outwaits_ended, is_ahead] =
             head.flags()?;
-        let [has_line, has_rest] = head.flags()?;
+        let [has_line, has_rest, may_mix] = head.flags()?;
         let usual = Want::new(mode, Premise::Any);
         let (state, awaits, turn, interest) = match has_line {
             true => self.rare()?,
@@ -459,6 +460,7 @@ impl<'a> Reader<'a> {
             is_brief,
             is_claim,
             is_ranked,
+            may_mix,
             could_rank,
             is_bulk,
             principal,
