@@ -105,8 +105,10 @@ impl Rollout<'_> {
             status.filter(|it| it.build == this_build()).map(|it| it.obstacle())
         };
         // It may take any time to read its disk and catch up, as long as it answers and the cluster serves.
-        let (what, mut reminder) =
-            (format!("store {id} to run this build"), Instant::now() + REMINDER);
+        let (what, mut reminder) = (
+            format!("store {id} to run this build, with the cluster up"),
+            Instant::now() + REMINDER,
+        );
         loop {
             let is_under_way = |it: &ClusterStatus| match status_in(it) {
                 Some(Some(_)) => it.health.is_up || it.stores.len() == 1,
