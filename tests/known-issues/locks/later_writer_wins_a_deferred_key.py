@@ -1,9 +1,9 @@
-"""A deferred UNIQUE check does not wait for an earlier writer that took the key while it was not free.
+"""A deferred UNIQUE check does not wait for an earlier writer that took the key while a third one had it locked.
 
-Cause: such a writer holds no lock on the key until its own check (`lock_if_free` in catalog/src/references.rs).
-Nor does one that has spilled. The key stays unique.
+Cause: that writer could get no share of the key without a wait (`lock_if_free` in catalog/src/references.rs).
+Nor does one that has spilled take a share. The key stays unique.
 
-Should: the later writer waits, and gets 23505 once the earlier one has committed.
+Should: the later writer waits, and the earlier one commits.
 """
 
 import time
@@ -11,24 +11,24 @@ import time
 from harness import Cluster, main, same
 
 
-def run(seat):
+def run(ending):
     with Cluster(nodes=1, flags=["--threads", 1]) as cluster:
-        earlier, later = cluster.connect(), cluster.connect()
-        earlier.ok("create table t (id int primary key, seat int unique initially deferred)")
-        earlier.ok("insert into t values (1, 1)")
-        earlier.ok(f"begin; insert into t values (2, {seat})")
-        later.ok("delete from t where id = 1")
-        later.start(f"insert into t values (3, {seat})")
+        first, earlier, later = cluster.connect(), cluster.connect(), cluster.connect()
+        first.ok("create table t (id int primary key, seat int unique initially deferred)")
+        first.ok(f"begin; insert into t values (1, 1); {ending}")
+        earlier.ok("begin; insert into t values (2, 1)")
+        first.ok("rollback; delete from t")
+        later.start("insert into t values (3, 1)")
         time.sleep(0.5)
-        same("the errors", [earlier.query("commit")[-1].state, later.collect()[-1].state], [None, "23505"])
+        same("the earlier one's error", earlier.query("commit")[-1].state, None)
 
 
-def key_was_taken():
-    run(1)
+def key_was_locked():
+    run("")
 
 
 def control():
-    run(2)
+    run("commit")
 
 
-main(key_was_taken, control)
+main(key_was_locked, control)

@@ -5,7 +5,7 @@
 //! and then look for children among the newest rows, whatever their own snapshot. A child that has waited
 //! for its parent does not accept another row under the same key.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -367,6 +367,7 @@ impl CatalogSession {
         context: &Context,
     ) -> Result<Option<SqlError>> {
         const LOCKS_AT_ONCE: usize = 1024;
+        let mut mended = MendedOrphans::default();
         for batch in obligations.chunks(LOCKS_AT_ONCE) {
             let mut linked = smallvec::SmallVec::<[_; 4]>::new();
             for obligation in batch {
@@ -441,6 +442,11 @@ impl CatalogSession {
                 {
                     continue;
                 }
+                if is_written
+                    && Box::pin(mended.has(transaction, link, obligation, obligations)).await?
+                {
+                    continue;
+                }
                 let is_replaced = may_be_replaced();
                 match Box::pin(self.find_orphan(transaction, link, obligation, context)).await? {
                     Some(orphan) if is_replaced => return Err(orphan),
@@ -464,10 +470,11 @@ impl CatalogSession {
         let Some(table) = catalog.table(obligation.child) else { return Ok(None) };
         let Some(index) = table.index(obligation.key) else { return Ok(None) };
         let at = RowKey { tree: index.tree, key: index.key_from(&obligation.reference) };
-        let Locked { lock, .. } = transaction.lock_newest(&at, LockMode::Update).await?;
         if obligation.cause == Cause::KeyGivenUp {
+            transaction.lock_newest(&at, LockMode::NoKeyUpdate).await?;
             return Ok(None);
         }
+        let Locked { lock, .. } = lock_to_count(transaction, &at).await?;
         let holders = first_holders(transaction, &at).await?;
         if holders.len() < 2 {
             return Ok(None);
@@ -477,7 +484,7 @@ impl CatalogSession {
         if !transaction.has_spilled() {
             transaction.end_use(&at, lock).await?;
             outwait_writers(transaction, table.tree, holders).await?;
-            transaction.lock_newest(&at, LockMode::Update).await?;
+            lock_to_count(transaction, &at).await?;
             if first_holders(transaction, &at).await?.len() < 2 {
                 return Ok(None);
             }
@@ -541,6 +548,23 @@ impl CatalogSession {
     }
 }
 
+/// Keeps others from taking or giving up a key of a deferrable UNIQUE constraint. Unless the key has two rows anyway, it also
+/// outwaits the earlier takers whose checks are still to come.
+async fn lock_to_count(transaction: &Transaction, at: &RowKey) -> Result<Locked> {
+    if let Some(locked) =
+        transaction.latest_view().lock(at, LockMode::Update, WaitPolicy::Skip).await?
+    {
+        return Ok(locked);
+    }
+    let locked = transaction.lock_newest(at, LockMode::NoKeyUpdate).await?;
+    if transaction.has_spilled() || first_holders(transaction, at).await?.len() >= 2 {
+        return Ok(locked);
+    }
+    // Their checks need the weaker lock too.
+    transaction.end_use(at, locked.lock).await?;
+    Ok(transaction.lock_newest(at, LockMode::Update).await?)
+}
+
 /// The rows that have a key of a deferrable UNIQUE constraint, or at least two of them.
 async fn first_holders(transaction: &Transaction, at: &RowKey) -> Result<Vec<Key>> {
     let range = KeyRange::with_prefix(at.key.clone());
@@ -569,21 +593,68 @@ async fn outwait_writers(transaction: &Transaction, tree: TreeId, keys: Vec<Key>
 
 impl Index {
     /// For a key of a deferrable UNIQUE constraint that a row has just taken. If no other row has it, this locks it, and
-    /// says that it needs no check: any later taker's will do. It never waits.
+    /// says that it needs no check: any later taker's will do. Otherwise it takes a share of the key, which lets others give
+    /// that up, and holds up only their checks. It never waits.
     pub async fn lock_if_free(&self, transaction: &Transaction, values: &[Value]) -> Result<bool> {
         // ROLLBACK TO would not free the key again.
         if transaction.has_spilled() {
             return Ok(false);
         }
         let at = RowKey { tree: self.tree, key: self.key_from(values) };
-        let locked =
-            transaction.latest_view().lock(&at, LockMode::Update, WaitPolicy::Skip).await?;
-        let Some(Locked { lock, .. }) = locked else { return Ok(false) };
-        let is_free = first_holders(transaction, &at).await?.len() < 2;
-        if !is_free {
+        let view = transaction.latest_view();
+        let locked = view.lock(&at, LockMode::Update, WaitPolicy::Skip).await?;
+        if locked.is_some() && first_holders(transaction, &at).await?.len() < 2 {
+            return Ok(true);
+        }
+        // If only a share is in its way, another taker came first. With a share each, their checks would deadlock.
+        let beside_share = match locked {
+            None => view.lock(&at, LockMode::NoKeyUpdate, WaitPolicy::Skip).await?,
+            Some(_) => None,
+        };
+        if beside_share.is_none() {
+            view.lock(&at, LockMode::KeyShare, WaitPolicy::Skip).await?;
+        }
+        if let Some(Locked { lock, .. }) = locked.or(beside_share) {
             transaction.end_use(&at, lock).await?;
         }
-        Ok(is_free)
+        Ok(false)
+    }
+}
+
+/// For each foreign key whose children only a pass over their table finds: how many of its parents were missing, and once those
+/// are several, all the references that were written and that no child makes any longer.
+#[derive(Default)]
+struct MendedOrphans(BTreeMap<(ObjectId, ObjectId), (usize, BTreeSet<Key>)>);
+
+impl MendedOrphans {
+    /// For one of `all` whose parent is missing.
+    async fn has(
+        &mut self,
+        transaction: &Transaction,
+        link: &Link,
+        obligation: &Obligation,
+        all: &[Obligation],
+    ) -> Result<bool> {
+        if !link.place_of_children(&obligation.reference).1.is_empty() {
+            return Ok(false);
+        }
+        let key = (obligation.child, obligation.key);
+        let (missing, childless) = self.0.entry(key).or_default();
+        *missing += 1;
+        if *missing == LEAST_SURVEYED {
+            let is_alike = |it: &&Obligation| {
+                (it.child, it.key) == key
+                    && it.cause == Cause::ChildWritten
+                    && !it.reference.iter().any(Value::is_null)
+            };
+            let references =
+                Vec::from_iter(all.iter().filter(is_alike).map(|it| &it.reference[..]));
+            let found = link.survey(&Survey::begin(transaction), &references).await?;
+            let unmade =
+                references.iter().zip(found).filter(|it| it.1.as_ref().is_some_and(Vec::is_empty));
+            childless.extend(unmade.map(|it| Table::key_from(*it.0)));
+        }
+        Ok(childless.contains(&Table::key_from(&obligation.reference)))
     }
 }
 

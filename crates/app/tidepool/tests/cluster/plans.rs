@@ -191,3 +191,22 @@ fn a_deep_page_fetches_only_its_own_rows() {
         assert_eq!(spent < 1000, is_spared, "{spent} for {all}");
     }
 }
+
+#[test]
+fn a_commit_passes_over_a_table_only_a_few_times_for_all_its_mended_orphans() {
+    let cluster = start("--nodes 1");
+    let client = &mut cluster.connect(0);
+    let tables = "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (0);
+        CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts INITIALLY DEFERRED)";
+    client.batch_execute(tables).unwrap();
+    let load = |kept: &str| {
+        format!(
+            "INSERT INTO entries SELECT g, g FROM generate_series(0, 1500) g;
+             DELETE FROM entries WHERE account NOT IN ({kept})"
+        )
+    };
+    assert_eq!(tidepool_testbed::sqlstate(client, &load("0, 1400")), "23503");
+    client.batch_execute(&format!("SELECT FROM pg_stat_reset(); {}", load("0"))).unwrap();
+    let scans = rows(client, "SELECT seq_scan FROM pg_stat_user_tables WHERE relname = 'entries'");
+    assert!(scans[0].parse::<u32>().unwrap() < 20, "{scans:?}");
+}
