@@ -339,6 +339,10 @@ impl Binder {
                 .object(ObjectId(oid))
                 .and_then(Object::data_type)
                 .or_else(|| arrays().map(Type::array))
+                .or_else(|| {
+                    let relation = ObjectId(tidepool_types::RecordType::relation_of_array(oid)?);
+                    catalog.row_type_of(relation).map(Type::array).filter(|it| it.oid() == oid)
+                })
         })
     }
 

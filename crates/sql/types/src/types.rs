@@ -267,7 +267,20 @@ impl RecordType {
     pub fn is_composite(&self) -> bool {
         ![0, Type::RECORD.array_oid()].contains(&self.array_oid)
     }
+
+    fn is_of_users_relation(&self) -> bool {
+        !self.is_composite() && self.oid >= FIRST_USERS_OID
+    }
+
+    /// The table or view whose rows an array of this type has.
+    pub fn relation_of_array(array: Oid) -> Option<Oid> {
+        array.checked_sub(ARRAY_OF_ROWS)
+    }
 }
+
+/// No id has this bit, so it makes a relation's into that of the array of its rows, which is stored nowhere.
+const ARRAY_OF_ROWS: Oid = 1 << 31;
+const FIRST_USERS_OID: Oid = 16_384;
 
 struct Definition {
     of: Type,
@@ -653,6 +666,9 @@ impl Type {
     pub fn array_oid(&self) -> Oid {
         match self {
             Type::Enum(definition) => definition.array_oid,
+            Type::Record(Some(definition)) if definition.is_of_users_relation() => {
+                definition.oid | ARRAY_OF_ROWS
+            }
             Type::Record(Some(definition)) => definition.array_oid,
             Type::Array(_) => 0,
             _ if let Some(range) = self.defined_range() => range.array_oid,

@@ -112,3 +112,17 @@ CREATE TYPE phase AS ENUM ('open');
 CREATE FUNCTION first_number() RETURNS int LANGUAGE sql AS 'SELECT 1';
 CREATE TABLE phases (a phase DEFAULT 'open'::phase, b int DEFAULT first_number());
 SELECT column_default FROM information_schema.columns WHERE table_name = 'phases' AND table_schema = current_schema ORDER BY column_name;
+
+-- The array of a table's rows is a type of its own, and no two types share a name.
+CREATE TABLE remittances (id int, amount numeric);
+CREATE VIEW reasons AS SELECT 'late' AS reason;
+SELECT 'remittances[]'::regtype::text, 'remittances[]'::regtype = 'reasons[]'::regtype, pg_typeof(ARRAY[r])::text FROM reasons r;
+SELECT typname, typelem::regtype::text, format_type(oid, NULL) FROM pg_type WHERE oid = (SELECT typarray FROM pg_type WHERE oid = 'remittances'::regtype);
+CREATE FUNCTION total_of(remittances[]) RETURNS numeric LANGUAGE sql AS 'SELECT sum(amount) FROM unnest($1)';
+SELECT total_of('{"(1,2)","(2,3)"}'), pg_get_function_arguments('total_of'::regproc), 'total_of(remittances[])'::regprocedure::text;
+CREATE TYPE standing AS ENUM ('open');
+CREATE TYPE _standing AS ENUM ('open');
+CREATE TABLE _rung (a standing[], b _standing, c _standing[]);
+CREATE TYPE rung AS ENUM ('open');
+SELECT e.typname, a.typname FROM pg_type e JOIN pg_type a ON a.oid = e.typarray WHERE e.typnamespace = current_schema::regnamespace AND e.typname ~ '(standing|rung)$' ORDER BY 1;
+SELECT column_name, udt_name FROM information_schema.columns WHERE table_schema = current_schema AND table_name = '_rung' ORDER BY 1;

@@ -99,7 +99,8 @@ fn describe_type(rows: &mut Rows, prefix: &str, viewer: &Viewer, of: &Type) {
     let defined =
         viewer.catalog.object(ObjectId(of.element().unwrap_or(of).oid())).and_then(Object::schema);
     fill!(rows, data_type: standard_name(of));
-    name(rows, prefix, viewer, defined.unwrap_or(ObjectId::SYSTEM_SCHEMA), &of.name());
+    let schema = defined.unwrap_or(ObjectId::SYSTEM_SCHEMA);
+    name(rows, prefix, viewer, schema, &objects::name_of_type(&viewer.catalog, of, schema));
 }
 
 fn describe_size(rows: &mut Rows, of: &Type) {

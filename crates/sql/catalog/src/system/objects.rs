@@ -8,7 +8,7 @@ use super::relations::{HEAP, all_indexes, class_of, collation_of, storage_of};
 use super::*;
 use crate::{
     Collation, Function, FunctionAnnotations, IndexMethod, IndexPart, Language, ParameterMode,
-    Returns, sequence_position,
+    Relation, Returns, sequence_position,
 };
 
 pub(super) fn maker(table: &str) -> Option<Maker> {
@@ -103,6 +103,9 @@ pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {
             Some(row_type(object.id(), object.name()))
         }
         Some(object) => object.data_type(),
+        None if let Some(relation) = RecordType::relation_of_array(oid) => {
+            type_with_oid(catalog, relation).map(Type::array).filter(|it| it.oid() == oid)
+        }
         None => catalog
             .objects()
             .filter_map(Object::data_type)
@@ -111,6 +114,33 @@ pub(super) fn type_with_oid(catalog: &Catalog, oid: u32) -> Option<Type> {
             .find(|it| it.oid() == oid),
     };
     Type::from_oid(oid).or_else(defined)
+}
+
+/// As in PostgreSQL, an array has the fewest underscores before its element's name that no other type has, nor an older type's array.
+pub(super) fn name_of_type(catalog: &Catalog, of: &Type, schema: ObjectId) -> String {
+    let plain = of.name().to_string();
+    let Type::Array(element) = of else { return plain };
+    let named = |name: &str| match catalog.relation_in(schema, name) {
+        Some(relation @ (Relation::Table(_) | Relation::View(_))) => Some(relation.id()),
+        _ => catalog.type_in(schema, name).map(Object::id),
+    };
+    if !element.name().starts_with('_') && named(&plain).is_none() {
+        return plain;
+    }
+    let stem = plain.trim_start_matches('_');
+    let with = |underscores: usize| "_".repeat(underscores) + stem;
+    let mut kin =
+        Vec::from_iter((0..=crate::MAX_NAME_BYTES).filter_map(|it| Some((named(&with(it))?, it))));
+    kin.sort_unstable();
+    let mut taken = Vec::from_iter(kin.iter().map(|it| it.1));
+    for (id, own) in kin {
+        let free = (own..).find(|it| !taken.contains(it)).expect("few are taken");
+        if id.0 == element.oid() {
+            return with(free);
+        }
+        taken.push(free);
+    }
+    plain
 }
 
 fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
@@ -127,7 +157,7 @@ fn types(Viewer { catalog, .. }: &Viewer, rows: &mut Rows) {
         // Under a user's number, a function would be shown by the name of that type.
         let number = if of.oid() < ObjectId::FIRST_UNRESERVED.0 { of.oid() } else { 1 };
         let routine = |suffix: &str| Value::object(number, format!("{}{suffix}", of.name()));
-        row!(rows, oid: of.oid(), typname: of.name(), typnamespace: schema, typowner: owner, typtype: kind);
+        row!(rows, oid: of.oid(), typname: name_of_type(catalog, of, schema), typnamespace: schema, typowner: owner, typtype: kind);
         fill!(rows, typlen: of.length(), typbyval: (1..=8).contains(&of.length()), typalign: alignment, typstorage: storage);
         fill!(rows, typcategory: char::from(of.category() as u8).to_string(), typispreferred: of.is_preferred());
         fill!(rows, typisdefined: true, typdelim: if of.element().unwrap_or(of).name() == "box" { ";" } else { "," }, typtypmod: -1, typcollation: collation_of(of));

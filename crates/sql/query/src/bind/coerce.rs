@@ -225,7 +225,8 @@ impl Binder<'_> {
             Value::Array(array) => &array.elements[..],
             only => std::slice::from_ref(only),
         };
-        for id in objects.iter().filter_map(|it| Some(ObjectId(it.as_int().ok()? as u32))) {
+        for oid in objects.iter().filter_map(|it| Some(it.as_int().ok()? as u32)) {
+            let id = ObjectId(tidepool_types::RecordType::relation_of_array(oid).unwrap_or(oid));
             let is_it = |object: &&Object| {
                 object.data_type().is_some_and(|of| of.array_oid() == id.0)
                     && id >= ObjectId::FIRST_UNRESERVED
