@@ -27,6 +27,7 @@
 - Once, on starved cores and under constant DDL, [a hot row's holder stood for 10 s](audits/mechanisms-of-0.6.md#every-failure) and showed no wait. It may have waited for the catalog with its locks.
 - Seed 7081 of the wide interleavings names another blocker. One transaction holds a row FOR KEY SHARE and another FOR SHARE, and a third changes a unique column of it. PostgreSQL says that it waits for the first,
   and tidepool for the second. It must outwait both. Perhaps it asks for the weaker lock first, which only FOR SHARE keeps out. That was not traced.
+- The answers that `scripts/replay-regression` has on record for `opr_sanity` and `type_sanity` are from before `pg_operator` had rows, and before tables had arrays. They were not recorded anew.
 
 ## The rate after a pause
 

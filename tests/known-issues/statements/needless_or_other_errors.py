@@ -52,10 +52,6 @@ def duplicate_in_a_refresh():
     )
 
 
-def origin_of_a_prepared_statement():
-    ends("prepare p as select 1", "select from_sql from pg_prepared_statements")
-
-
 def trigger_dropped_before_it_fires():
     ends(
         """create table t (x int); create function f() returns trigger language plpgsql as 'begin return null; end';
@@ -73,7 +69,6 @@ main(
     index_on_a_call_that_checks_a_domain,
     disabled_key_of_a_partition_with_its_own,
     duplicate_in_a_refresh,
-    origin_of_a_prepared_statement,
     trigger_dropped_before_it_fires,
     control,
 )

@@ -188,7 +188,10 @@ pub(crate) async fn read_packet(socket: &Socket, input: &mut Input) -> Result<Ve
         }
     })?;
     let length = u32::from_be_bytes(Reader(input.take(4)).array()?) as usize;
-    if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {
+    // A driver that gives up early says only goodbye, and would raise any answer.
+    if length == u32::from_be_bytes(*b"X\0\0\0") as usize {
+        return Err(lost(std::io::ErrorKind::UnexpectedEof.into()));
+    } else if !(4..=MAX_SMALL_MESSAGE_BYTES).contains(&length) {
         bail!(PROTOCOL_VIOLATION, "invalid length of startup packet");
     }
     input.expect(socket, length - 4).await.map_err(lost)?;

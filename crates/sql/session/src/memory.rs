@@ -143,12 +143,13 @@ impl Session {
         let small = self.advisory.count_held()
             + self.subtransactions.len()
             + self.notifications.channels().count();
-        let lasting = statements.map(|(name, it)| name.len() + it.size_bytes()).sum::<usize>()
-            + portals.map(|(name, it)| name.len() + it.size_bytes()).sum::<usize>()
-            + self.settings.size_bytes(kept_settings(&self.subtransactions))
-            + self.catalog.own_bytes()
-            + self.notifications.pending_bytes()
-            + small * SMALL_ITEM_BYTES;
+        let lasting =
+            statements.map(|(name, it)| name.len() + it.prepared.size_bytes()).sum::<usize>()
+                + portals.map(|(name, it)| name.len() + it.size_bytes()).sum::<usize>()
+                + self.settings.size_bytes(kept_settings(&self.subtransactions))
+                + self.catalog.own_bytes()
+                + self.notifications.pending_bytes()
+                + small * SMALL_ITEM_BYTES;
         if !shortage.is_severe {
             return lasting;
         }

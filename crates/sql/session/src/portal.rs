@@ -33,7 +33,7 @@ impl Session {
         }
         let verified = self.verify().await?;
         self.check_room_for(|| name.len() + prepared.size_bytes())?;
-        self.statements.add(name, prepared, &verified)
+        self.statements.add(name, prepared, false, &verified)
     }
 
     async fn prepare_new_text(

@@ -208,7 +208,7 @@ impl Portals {
         match &prepared.parsed.node {
             Some(NodeEnum::VariableShowStmt(show)) => Some(crate::settings::columns_of(&show.name)),
             Some(NodeEnum::ExecuteStmt(execute)) => {
-                statements.named().get(execute.name.as_str())?.columns.clone()
+                statements.named().get(execute.name.as_str())?.prepared.columns.clone()
             }
             Some(NodeEnum::FetchStmt(fetch)) if !fetch.ismove => {
                 match &self.named.get(&fetch.portalname)?.state {

@@ -13,19 +13,34 @@ use crate::statement::Prepared;
 pub(crate) struct PreparedStatements {
     pub unnamed: Option<Rc<Prepared>>,
     /// No rollback brings one back or takes one away, so only what is final may.
-    named: FxHashMap<Box<str>, Rc<Prepared>>,
+    named: FxHashMap<Box<str>, Named>,
+}
+
+pub(crate) struct Named {
+    pub prepared: Rc<Prepared>,
+    /// As a `timestamptz` holds it.
+    pub prepared_at: i64,
+    /// By PREPARE, and not by the protocol.
+    pub is_from_sql: bool,
 }
 
 impl PreparedStatements {
-    pub fn named(&self) -> &FxHashMap<Box<str>, Rc<Prepared>> {
+    pub fn named(&self) -> &FxHashMap<Box<str>, Named> {
         &self.named
     }
 
-    pub fn add(&mut self, name: &str, prepared: Rc<Prepared>, _: &Verified) -> Result<()> {
+    pub fn add(
+        &mut self,
+        name: &str,
+        prepared: Rc<Prepared>,
+        is_from_sql: bool,
+        _: &Verified,
+    ) -> Result<()> {
         if self.named.contains_key(name) {
             bail!(DUPLICATE_PREPARED_STATEMENT, "prepared statement \"{name}\" already exists");
         }
-        self.named.insert(name.into(), prepared);
+        self.named
+            .insert(name.into(), Named { prepared, prepared_at: crate::clock::now(), is_from_sql });
         Ok(())
     }
 
@@ -40,7 +55,7 @@ impl PreparedStatements {
     /// For the same statement, bound again.
     pub fn renew(&mut self, name: &str, fresh: Rc<Prepared>) {
         match self.named.get_mut(name) {
-            Some(named) => *named = fresh,
+            Some(named) => named.prepared = fresh,
             None => self.unnamed = Some(fresh),
         }
     }
@@ -48,7 +63,7 @@ impl PreparedStatements {
     pub fn get(&self, name: &str) -> Result<&Rc<Prepared>> {
         let found = match name {
             "" => self.unnamed.as_ref(),
-            _ => self.named.get(name),
+            _ => self.named.get(name).map(|it| &it.prepared),
         };
         found.ok_or_else(|| match name {
             "" => {

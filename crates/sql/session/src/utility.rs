@@ -283,7 +283,9 @@ impl Session {
         let reading = tidepool_query::Reading::for_later(&self.context);
         let prepared = self.enter_or_outline(&statement, &types, &reading).await?;
         self.check_room_for(|| prepared.size_bytes())?;
-        self.statements.add(&prepare.name, prepared, verified).map(|()| Outcome::done("PREPARE"))
+        self.statements
+            .add(&prepare.name, prepared, true, verified)
+            .map(|()| Outcome::done("PREPARE"))
     }
 
     /// EXECUTE, or EXPLAIN of one.

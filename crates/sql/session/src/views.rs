@@ -4,6 +4,7 @@ use tidepool_catalog::{Column, ObjectId, VirtualSource, VirtualTable};
 use tidepool_types::{Type, Value};
 
 use crate::Session;
+use crate::prepared::Named;
 
 const SETTINGS: ObjectId = ObjectId(15900);
 const PREPARED_STATEMENTS: ObjectId = ObjectId(15901);
@@ -24,8 +25,25 @@ pub(crate) fn declare() -> [VirtualSource; 3] {
         }
         .with_rows(|_| Box::pin(async { Ok(Vec::new()) }))
     };
-    let settings =
-        ["name", "setting", "unit", "context", "vartype", "source", "boot_val", "short_desc"];
+    let settings = [
+        ("name", Type::Text),
+        ("setting", Type::Text),
+        ("unit", Type::Text),
+        ("category", Type::Text),
+        ("short_desc", Type::Text),
+        ("extra_desc", Type::Text),
+        ("context", Type::Text),
+        ("vartype", Type::Text),
+        ("source", Type::Text),
+        ("min_val", Type::Text),
+        ("max_val", Type::Text),
+        ("enumvals", Type::Text.array()),
+        ("boot_val", Type::Text),
+        ("reset_val", Type::Text),
+        ("sourcefile", Type::Text),
+        ("sourceline", Type::Int4),
+        ("pending_restart", Type::Bool),
+    ];
     let cursors = [
         ("name", Type::Text),
         ("statement", Type::Text),
@@ -37,12 +55,14 @@ pub(crate) fn declare() -> [VirtualSource; 3] {
     let statements = [
         ("name", Type::Text),
         ("statement", Type::Text),
+        ("prepare_time", Type::TIMESTAMPTZ),
         ("parameter_types", Type::RegType.array()),
+        ("from_sql", Type::Bool),
         ("generic_plans", Type::Int8),
         ("custom_plans", Type::Int8),
     ];
     [
-        view(SETTINGS, "pg_settings", &settings.map(|name| (name, Type::Text))),
+        view(SETTINGS, "pg_settings", &settings),
         view(PREPARED_STATEMENTS, "pg_prepared_statements", &statements),
         view(CURSORS, "pg_cursors", &cursors),
     ]
@@ -55,17 +75,20 @@ impl Session {
             PREPARED_STATEMENTS => {
                 let name_of = |of: &Type| Value::object(of.oid(), of.to_string());
                 let all = std::collections::BTreeMap::from_iter(self.statements.named());
-                let rows = all.into_iter().map(|(name, prepared)| {
-                    let types = prepared.parameters().iter().map(name_of).collect();
-                    let name = &**name;
-                    vec![
-                        name.into(),
-                        prepared.text().into(),
-                        Value::array(types),
-                        Value::Null,
-                        Value::Null,
-                    ]
-                });
+                let rows =
+                    all.into_iter().map(|(name, Named { prepared, prepared_at, is_from_sql })| {
+                        let types = prepared.parameters().iter().map(name_of).collect();
+                        let name = &**name;
+                        vec![
+                            name.into(),
+                            prepared.text().into(),
+                            Value::TimestampTz(*prepared_at),
+                            Value::array(types),
+                            (*is_from_sql).into(),
+                            Value::Null,
+                            Value::Null,
+                        ]
+                    });
                 rows.collect()
             }
             CURSORS => self.portals.named().iter().map(|(name, it)| it.row_of_view(name)).collect(),

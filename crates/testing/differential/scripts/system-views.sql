@@ -38,3 +38,10 @@ SELECT normalize(U&'a\0308'), U&'a\0308' IS NFD NORMALIZED, jsonb_set_lax('{"a":
 SELECT corr(i * i, i), covar_samp(i * i, i), regr_slope(i * i, i), regr_intercept(i * i, i), regr_count(NULL, i) FROM generate_series(1, 9) i;
 INSERT INTO parents (amount) VALUES (1), (2);
 SELECT (SELECT count(*) FROM parents TABLESAMPLE SYSTEM (100)), (SELECT count(*) FROM parents p TABLESAMPLE BERNOULLI (0));
+
+SET lock_timeout = '2s';
+SELECT name, setting, min_val, max_val, enumvals, pending_restart FROM pg_settings WHERE name IN ('lock_timeout', 'default_transaction_isolation') ORDER BY 1;
+SELECT reset_val FROM pg_settings WHERE name = 'lock_timeout';
+RESET lock_timeout;
+PREPARE dated AS SELECT 1;
+SELECT from_sql, prepare_time BETWEEN now() - interval '1 hour' AND now() + interval '1 hour' FROM pg_prepared_statements WHERE name = 'dated';

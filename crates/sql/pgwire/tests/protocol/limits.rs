@@ -268,3 +268,17 @@ fn half_a_request_does_not_stop_the_idle_timeouts() {
         assert_eq!(tidepool_testbed::describe(&client.receive().unwrap()).unwrap(), farewell);
     }
 }
+
+#[test]
+fn the_search_for_partitions_without_an_identity_heeds_a_timeout() {
+    let partition = |it| format!("CREATE TABLE t{it} PARTITION OF t FOR VALUES IN ({it});");
+    let tables = format!(
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); {} CREATE PUBLICATION p FOR TABLE t;
+         PREPARE change (int[]) AS UPDATE t SET id = 0 WHERE id <> ALL ($1) AND id = 1;
+         SET LOCAL statement_timeout = 200",
+        String::from_iter((0..800).map(partition))
+    );
+    let list = Vec::from_iter((1000..300_000).map(|it| it.to_string())).join(",");
+    // Had the search ended, it would have refused the statement.
+    assert_all_fail("57014", &tables, &[&format!("EXECUTE change ('{{{list}}}')")]);
+}

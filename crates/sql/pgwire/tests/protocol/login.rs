@@ -214,3 +214,13 @@ fn strangers_who_say_nothing_keep_no_one_out() {
     assert_eq!(server.connect().query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
     assert_eq!(first.query("SELECT 1").lines(), ["(1)", "SELECT 1"]);
 }
+
+#[test]
+fn a_client_that_says_goodbye_before_its_login_hears_nothing() {
+    use std::io::{Read, Write};
+    let server = TestServer::start();
+    let mut client = std::net::TcpStream::connect(("127.0.0.1", server.port)).unwrap();
+    client.write_all(b"X\0\0\0\x04").unwrap();
+    // A reset counts as nothing too.
+    assert_eq!(client.read(&mut [0; 1]).unwrap_or(0), 0);
+}

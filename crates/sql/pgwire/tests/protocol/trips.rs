@@ -69,3 +69,11 @@ fn an_increment_need_not_run_a_checks_function_that_has_never_changed() {
 fn reading_a_new_row_back_costs_nothing() {
     assert_eq!(requests(&["INSERT INTO log VALUES (#); SELECT * FROM log WHERE id = #"]), 1);
 }
+
+#[test]
+fn a_load_that_drops_its_own_duplicates_takes_its_keys_in_batches() {
+    let load = "INSERT INTO t SELECT # * 1000 + g, # * 1000 + g / 2 FROM generate_series(0, 399) g
+        ON CONFLICT (k) DO NOTHING";
+    let requests = requests(&[load]);
+    assert!(requests < 40, "{requests}");
+}

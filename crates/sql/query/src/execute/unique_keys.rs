@@ -152,8 +152,13 @@ impl Upserts {
         let (mut inserted, mut conflicts, mut targets) =
             (BTreeSet::new(), Vec::new(), Turns::default());
         for (_, keys, arbiters, tree) in &proposals {
-            // What comes of a key that the batch has twice shows only once the first is written.
-            if arbiters.iter().any(|it| inserted.contains(it)) {
+            // What comes of a key that the batch has twice shows only once the first is written. To do nothing then needs no other lock.
+            if conflict.update.is_none() && arbiters.first().is_some_and(|it| inserted.contains(it))
+            {
+                targets.push(Vec::new());
+                conflicts.push(None);
+                continue;
+            } else if arbiters.iter().any(|it| inserted.contains(it)) {
                 break;
             }
             let taken = arbiters.iter().find_map(|at| Some((at, transaction.locked_row(at)??)));

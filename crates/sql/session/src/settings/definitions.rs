@@ -349,6 +349,20 @@ impl Definition {
         }
     }
 
+    /// Of an integer, in its base unit.
+    pub fn range(&self) -> Option<(i64, i64)> {
+        match self.kind {
+            Integer(least, most) => Some((least, most)),
+            Milliseconds | Kilobytes => Some((0, i32::MAX.into())),
+            Threshold | SizeLimit => Some((-1, i32::MAX.into())),
+            _ => None,
+        }
+    }
+
+    pub fn choices(&self) -> Option<&'static [&'static str]> {
+        if let Choice(choices) = self.kind { Some(choices) } else { None }
+    }
+
     /// A value as `pg_settings` gives it: an amount is a bare number of the base unit.
     pub fn in_unit(&self, value: &str) -> (String, Option<&'static str>) {
         match self.kind {

@@ -245,16 +245,34 @@ impl Settings {
                 Err(_) => "internal",
             };
             let source = if self.chosen(&key).is_some() { "session" } else { "default" };
+            let initial = self.initial.get(&*key).map_or(definition.default, |it| it);
+            let (least, most) = definition
+                .range()
+                .map(|(least, most)| (least.to_string(), most.to_string()))
+                .unzip();
+            let choices = definition
+                .choices()
+                .map(|all| Value::array(all.iter().map(|&it| it.into()).collect()));
             vec![
                 definition.name.into(),
                 value.into(),
                 unit.into(),
+                Value::Null,
+                // No setting has a description, and `postgres_exporter` takes no null.
+                "".into(),
+                Value::Null,
                 context.into(),
                 definition.type_name().into(),
                 source.into(),
+                least.into(),
+                most.into(),
+                choices.into(),
                 default.into(),
-                // No setting has a description, and `postgres_exporter` takes no null.
-                "".into(),
+                definition.in_unit(initial).0.into(),
+                // None comes from a file.
+                Value::Null,
+                Value::Null,
+                false.into(),
             ]
         };
         definitions::in_order().map(row).collect()

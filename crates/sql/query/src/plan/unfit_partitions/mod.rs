@@ -73,7 +73,8 @@ impl UnfitPartitions {
             is_contradictory
                 || constraints.any(|it| is_refuted(&provable(&canonical(it.clone(), true))))
         };
-        let pruning = Pruning { of: &self.of, context };
+        let interruption = std::cell::OnceCell::new();
+        let pruning = Pruning { of: &self.of, context, interruption: &interruption };
         if preferences.avoids_pruning {
             own.clear();
         }
@@ -91,7 +92,8 @@ impl UnfitPartitions {
                 left.push(first);
             }
         }
-        left.iter().find_map(|&id| self.find(id)).map_or(Ok(()), |it| Err(it.refusal.clone()))
+        let refusal = || left.iter().find_map(|&id| self.find(id)).map(|it| it.refusal.clone());
+        interruption.into_inner().or_else(refusal).map_or(Ok(()), Err)
     }
 
     /// Whether PostgreSQL surely rules out no more than we do, so that we know when it has none left, and which is its first.

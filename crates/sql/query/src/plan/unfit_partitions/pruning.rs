@@ -1,7 +1,9 @@
 //! The partitions that PostgreSQL keeps for some conditions, going by their bounds.
 
+use std::cell::OnceCell;
+
 use tidepool_catalog::{IndexPart, IndexSource, ObjectId, RegionSet, Regions, Strategy};
-use tidepool_types::{Cast, CastContext, Comparison, Context, Type, Value, Volatility};
+use tidepool_types::{Cast, CastContext, Comparison, Context, SqlError, Type, Value, Volatility};
 
 use super::disguise;
 use super::restrictions::list_in;
@@ -15,6 +17,8 @@ use crate::plan::listed_values;
 pub(super) struct Pruning<'p> {
     pub of: &'p TableSlots,
     pub context: &'p Context,
+    /// Set once it has been stopped. Its answers mean nothing then.
+    pub interruption: &'p OnceCell<SqlError>,
 }
 
 /// The same among one table's own partitions.
@@ -63,6 +67,12 @@ impl<'p> Pruning<'p> {
 
 impl Level<'_> {
     fn meeting_all(&self, conditions: &[Expr]) -> RegionSet {
+        let interruption = self.pruning.interruption;
+        if interruption.get().is_some() {
+            return RegionSet::new();
+        } else if let Err(error) = tidepool_types::check_interrupt() {
+            interruption.get_or_init(|| error);
+        }
         let mut limits =
             Vec::from_iter(conditions.iter().filter_map(|it| self.meeting_compound(it)));
         // The values of the first parts, as far as each has just one.
