@@ -189,6 +189,57 @@ fn a_bare_mount_point_is_not_taken_for_the_repository() {
 }
 
 #[test]
+fn a_mount_point_that_once_was_the_repository_is_not_taken_for_it() {
+    // How the files came onto the volume, whether a backup has run there since, and whether it still does.
+    let cases =
+        [("mv", false, false), ("mv", true, false), ("cp -a", true, false), ("cp -a", true, true)];
+    side_by_side(cases, |(tool, has_run, is_running)| {
+        let cluster = bank();
+        let [archive, volume, beneath] =
+            ["archive", "volume", "beneath"].map(|name| cluster.scratch().join(name));
+        let swap = |hidden: &Path, shown: &Path| {
+            fs::rename(&archive, hidden).unwrap();
+            fs::rename(shown, &archive).unwrap();
+        };
+        let swap_under = |backup: &Background, hidden, shown| {
+            backup.pause();
+            backup.wait_until_paused();
+            swap(hidden, shown);
+            backup.resume();
+        };
+        stop(followed(&cluster, &archive));
+        let script = format!(r#"mkdir "$1" && {tool} "$0"/* "$1""#);
+        succeed(Command::new("sh").args(["-c", &script]).arg(&archive).arg(&volume));
+        let mut running = None;
+        if has_run {
+            swap(&beneath, &volume);
+            let backup = followed(&cluster, &archive);
+            wait_for_the_archive(&archive);
+            if is_running {
+                swap_under(&backup, &volume, &beneath);
+                running = Some(backup);
+            } else {
+                stop(backup);
+                swap(&volume, &beneath);
+            }
+        }
+        let mut backup = running.unwrap_or_else(|| {
+            let refusal = fail(cluster.tidepool(&["backup", "--to"]).arg(&archive));
+            assert!(refusal.contains("is no longer mounted"), "{refusal}");
+            Background::start(cluster.tidepool(&["backup", "--follow", "--to"]).arg(&archive))
+        });
+        let moment = pay_twice(&cluster);
+        await_complaint(&mut backup);
+
+        swap_under(&backup, &beneath, &volume);
+        wait_for_the_archive(&archive);
+        stop(backup);
+        assert_eq!(files(&archive).len(), 1);
+        assert_eq!(rows(&mut restore(&archive, &["--at", &moment]).connect(0), COUNT), ["2"]);
+    });
+}
+
+#[test]
 fn a_repository_that_is_gone_is_begun_anew_once_it_has_been_retired() {
     let cluster = bank();
     let archive = cluster.scratch().join("archive");

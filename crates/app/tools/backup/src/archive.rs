@@ -23,7 +23,7 @@ use crate::history::Note;
 use crate::moments::Clock;
 use crate::owner::Owner;
 use crate::pairing::Reign;
-use crate::volume::Volume;
+use crate::volume::{End, Volume};
 use crate::{Error, envelope};
 
 /// A file may take this long to store, and a second more for each [`SLOWEST_BYTES_PER_SECOND`].
@@ -297,10 +297,10 @@ impl Archive {
         self.volume.iter().for_each(|it| it.unsettle());
     }
 
-    /// Those that are [at home](Series::is_at_home) here, even if they have lost all their files.
+    /// Those that are [at home](Series::is_at_home) here, and the one that this process has written here, even if it has lost all its files.
     pub async fn homed_series(&self) -> Result<Vec<Series>, Error> {
-        let labelled = self.ask_volume(Volume::labelled_series).await.flatten();
-        let mut homed = Vec::from_iter(labelled.map(|name| self.series(name)));
+        let own = self.ask_volume(Volume::own_end).await.flatten();
+        let mut homed = Vec::from_iter(own.map(|it| self.series(it.series)));
         for series in self.all_series().await? {
             if series.origin().is_some() && series.is_at_home().await {
                 homed.push(series);
@@ -456,10 +456,16 @@ impl Series {
         self.archive.ask_volume(move |it| it.has(&name)).await.unwrap_or(true)
     }
 
-    /// For a series that has a segment. Writes then wait while the directory is only a mount point.
-    pub async fn settle(&self, is_followed: bool) {
+    /// Whether it once reached that far in this very place. If not, it may be an old copy beneath a mount point.
+    pub async fn has_reached(&self, through: Timestamp) -> bool {
         let name = self.name.clone();
-        self.archive.ask_volume(move |it| it.settle(&name, is_followed)).await;
+        self.archive.ask_volume(move |it| it.has_held(&name, through)).await.unwrap_or(true)
+    }
+
+    /// Notes its last segment. Writes then wait while the directory is only a mount point.
+    pub async fn settle(&self, segment: u64, through: Timestamp, is_followed: bool) {
+        let end = End { series: self.name.clone(), path: self.path(File::Log(segment)), through };
+        self.archive.ask_volume(move |it| it.settle(end, is_followed)).await;
     }
 
     /// Whether a failure of the place is still to be waited out.

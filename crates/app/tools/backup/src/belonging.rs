@@ -28,7 +28,7 @@ pub(crate) struct Cursors {
     shortened: Vec<u32>,
     /// They have this place's name, but their series are not here.
     absent: Vec<u32>,
-    /// Those of `absent` that have stored a segment, if the place is a directory.
+    /// Those of `absent` and `shortened` whose last segment this directory is not known to have held.
     unmounted: Vec<u32>,
     /// Those of `whole` that have another name: another spelling of this place's, or that of a copy which is just taking over.
     renamed: Vec<u32>,
@@ -57,7 +57,11 @@ impl Cursors {
                     cursors.whole.push(tag);
                     cursors.renamed.extend((!is_namesake).then_some(tag));
                 }
-                Some(_) if is_namesake => cursors.shortened.push(tag),
+                Some(series) if is_namesake => {
+                    cursors.shortened.push(tag);
+                    let has_lost_files = series.has_reached(cursor.stored).await;
+                    cursors.unmounted.extend((!has_lost_files).then_some(tag));
+                }
                 Some(_) => cursors.is_old_copy = true,
                 None if is_namesake => {
                     cursors.absent.push(tag);
@@ -68,6 +72,7 @@ impl Cursors {
         }
         cursors.is_old_copy |= goes_on_elsewhere && cursors.absent.is_empty();
         if cursors.has_own() {
+            cursors.shortened.retain(|tag| !cursors.unmounted.contains(tag));
             (cursors.absent, cursors.unmounted, cursors.is_old_copy) = Default::default();
         }
         Ok(cursors)
@@ -87,7 +92,7 @@ impl Cursors {
     }
 
     pub fn has_own(&self) -> bool {
-        !self.whole.is_empty() || !self.shortened.is_empty()
+        !self.whole.is_empty() || self.shortened.iter().any(|tag| !self.unmounted.contains(tag))
     }
 
     pub fn awaits_volume_of(&self, tag: u32) -> bool {
@@ -96,8 +101,8 @@ impl Cursors {
 
     /// Those that a new series here takes the place of.
     pub fn replaceable(self) -> Vec<u32> {
-        let lost = self.absent.into_iter().filter(|tag| !self.unmounted.contains(tag));
-        lost.chain(self.whole).chain(self.shortened).collect()
+        let all = self.absent.into_iter().chain(self.whole).chain(self.shortened);
+        all.filter(|tag| !self.unmounted.contains(tag)).collect()
     }
 
     /// The operator's word stands in for a proof, unless a backup is seen to store them somewhere else.

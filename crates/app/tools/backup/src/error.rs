@@ -200,7 +200,7 @@ pub enum Error {
     #[error("{0} lacks this site's file. Is it mounted?")]
     Unmounted(String),
     #[error(
-        "the volume of {0} is no longer mounted, or the repository there is gone. Mount it, or else give up its commits with `tidepool backup --to {0} --retire`"
+        "the volume of {0} is no longer mounted, or the repository there is gone or is an old copy. Mount it, or else give up its commits with `tidepool backup --to {0} --retire`"
     )]
     VolumeAway(String),
     #[error("{0} lets a file be created twice, so it can't keep two sites from both taking writes")]

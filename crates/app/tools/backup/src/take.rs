@@ -181,7 +181,7 @@ pub(crate) async fn ship(site: &Site<'_>, options: &BackupOptions) -> Result<(),
         }
         let pairing = Pairing::through(source, archive).await?.filter(|_| options.follow);
         if segments > 0 {
-            series.settle(options.follow).await;
+            series.settle(segments - 1, shipper.archived, options.follow).await;
         }
         let run = Run {
             site,
@@ -416,9 +416,7 @@ impl Run<'_> {
                 storing.await?
             }
         }
-        if number == 0 {
-            self.series.settle(self.options.follow).await;
-        }
+        self.series.settle(number, through, self.options.follow).await;
         self.archived.send_replace(Archived { segments: number + 1, through, epoch, time });
         Ok(())
     }

@@ -1,86 +1,130 @@
 //! Telling a directory whose volume is not mounted from one that has lost its files.
 //!
-//! A series' name has its cursor's random tag, so a directory is that cursor's place if it *has* the series: it has files which no
-//! stray write beneath a mount point leaves, or it is *labelled* with the name. A label is an extended attribute of the directory,
-//! and so outlasts the loss of all files. One that is missing proves nothing.
+//! A mount point may once have been the repository, and be empty now or hold an old copy. So only two things prove that a directory
+//! which lacks a series' end *has held* it: this process stored it in that very directory, or the directory's *label* says so.
+//! A label is an extended attribute that names the last segment stored. It outlasts a move of all files, so it proves nothing of a
+//! series that is gone altogether.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
+use std::time::SystemTime;
 
 use rustix::fs::{AtFlags, XattrFlags, fgetxattr, fsetxattr, statat};
+use serde::{Deserialize, Serialize};
+use tidepool_base::Timestamp;
 
-const FOLLOWED_LABEL: &str = "user.tidepool.followed";
-const SINGLE_LABEL: &str = "user.tidepool.single";
+const LABEL: &str = "user.tidepool.stored";
 /// The first is pruned only once there is the second.
 const LASTING_FILES: [&str; 2] = ["log/0000000000", "manifests"];
-const LONGEST_NAME_BYTES: usize = 255;
+const LONGEST_LABEL_BYTES: usize = 1024;
+
+/// The last segment of a series.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct End {
+    pub series: String,
+    /// From the directory.
+    pub path: String,
+    pub through: Timestamp,
+}
+
+/// Of a directory: its device, its inode and its birth, since both numbers are used again.
+type Identity = (u64, u64, Option<SystemTime>);
+
+#[derive(Clone, Default)]
+struct Home {
+    /// What this process has last stored, or gone on from.
+    end: Option<End>,
+    /// Where it has last seen such a segment.
+    directory: Option<Identity>,
+    is_settled: bool,
+}
 
 pub(crate) struct Volume {
     pub directory: PathBuf,
-    /// The series that this process is writing, once that has a file.
-    home_of: Mutex<Option<String>>,
+    home: Mutex<Home>,
 }
 
 impl Volume {
     pub fn of(directory: &Path) -> Volume {
-        Volume { directory: directory.into(), home_of: Mutex::default() }
+        Volume { directory: directory.into(), home: Mutex::default() }
     }
 
-    fn home_of(&self) -> MutexGuard<'_, Option<String>> {
-        self.home_of.lock().expect("no holder panics")
-    }
-
-    /// The last that was followed here.
-    pub fn labelled_series(&self) -> Option<String> {
-        label_of(&File::open(&self.directory).ok()?, FOLLOWED_LABEL)
+    fn home(&self) -> MutexGuard<'_, Home> {
+        self.home.lock().expect("no holder panics")
     }
 
     /// What can't be looked at counts as there, so that its reader meets the error.
-    pub fn has(&self, series: &str) -> bool {
+    fn shows(&self, question: impl FnOnce(&File) -> bool) -> bool {
         match File::open(&self.directory) {
-            Ok(directory) => has(&directory, series),
+            Ok(directory) => question(&directory),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         }
     }
 
-    /// From now on, the volume is away whenever the directory does not have that series.
-    pub fn settle(&self, series: &str, is_followed: bool) {
-        *self.home_of() = Some(series.into());
-        let label = if is_followed { FOLLOWED_LABEL } else { SINGLE_LABEL };
+    /// What this process has last stored, if the path still leads there.
+    pub fn own_end(&self) -> Option<End> {
+        let (Home { end, directory, .. }, found) =
+            (self.home().clone(), identity_of(&File::open(&self.directory).ok()?)?);
+        end.filter(|_| directory == Some(found))
+    }
+
+    /// Whether it has files of the series which no stray write beneath a mount point leaves.
+    pub fn has(&self, series: &str) -> bool {
+        self.shows(|directory| {
+            LASTING_FILES.iter().any(|file| is_in(directory, &format!("{series}/{file}")))
+                || label_of(directory)
+                    .is_some_and(|it| it.series == series && is_in(directory, &it.path))
+        })
+    }
+
+    pub fn has_held(&self, series: &str, through: Timestamp) -> bool {
+        let label = File::open(&self.directory).ok().and_then(|it| label_of(&it));
+        label
+            .into_iter()
+            .chain(self.own_end())
+            .any(|it| it.series == series && it.through >= through)
+    }
+
+    /// From now on, the volume is away whenever the path leads to another directory, and that lacks this segment.
+    pub fn settle(&self, end: End, is_followed: bool) {
         // Through one handle, so that a mount point is never labelled.
-        let labelled = File::open(&self.directory).and_then(|directory| {
-            if has(&directory, series) {
-                fsetxattr(&directory, label, series.as_bytes(), XattrFlags::empty())?;
+        let directory = File::open(&self.directory).ok().filter(|it| is_in(it, &end.path));
+        if let Some(directory) = directory.as_ref().filter(|_| is_followed) {
+            let label = serde_json::to_vec(&end).expect("it is plain data");
+            if let Err(error) = fsetxattr(directory, LABEL, &label, XattrFlags::empty()) {
+                tracing::debug!(%error, "the repository takes no label");
             }
-            directory.sync_all()
-        });
-        if let Err(error) = labelled {
-            tracing::debug!(%error, "the repository takes no label");
         }
+        let found = directory.as_ref().and_then(identity_of);
+        let mut home = self.home();
+        *home = Home { end: Some(end), directory: found.or(home.directory), is_settled: true };
     }
 
     pub fn unsettle(&self) {
-        *self.home_of() = None;
+        self.home().is_settled = false;
     }
 
     pub fn is_away(&self) -> bool {
-        let series = self.home_of().clone();
-        series.is_some_and(|it| !self.has(&it))
+        let Home { end: Some(end), directory, is_settled: true } = self.home().clone() else {
+            return false;
+        };
+        !self
+            .shows(|it| directory.is_some() && identity_of(it) == directory || is_in(it, &end.path))
     }
 }
 
-fn label_of(directory: &File, label: &str) -> Option<String> {
-    let mut name = [0; LONGEST_NAME_BYTES];
-    let length = fgetxattr(directory, label, &mut name[..]).ok()?;
-    String::from_utf8(name[..length].to_vec()).ok()
+fn identity_of(directory: &File) -> Option<Identity> {
+    directory.metadata().ok().map(|it| (it.dev(), it.ino(), it.created().ok()))
 }
 
-fn has(directory: &File, series: &str) -> bool {
-    let is_there = |file| {
-        let found = statat(directory, format!("{series}/{file}"), AtFlags::empty());
-        found.err() != Some(rustix::io::Errno::NOENT)
-    };
-    let bears = |label| label_of(directory, label).is_some_and(|it| it == series);
-    [FOLLOWED_LABEL, SINGLE_LABEL].into_iter().any(bears) || LASTING_FILES.into_iter().any(is_there)
+fn label_of(directory: &File) -> Option<End> {
+    let mut label = [0; LONGEST_LABEL_BYTES];
+    let length = fgetxattr(directory, LABEL, &mut label[..]).ok()?;
+    serde_json::from_slice(&label[..length]).ok()
+}
+
+fn is_in(directory: &File, path: &str) -> bool {
+    statat(directory, path, AtFlags::empty()).err() != Some(rustix::io::Errno::NOENT)
 }
