@@ -42,6 +42,11 @@ pub enum Error {
     )]
     OldRights(Vec<String>),
     #[error(
+        "the two sides' definitions differ:\n  {}\nMake them alike, or consent to PostgreSQL's with --accept-old-rights",
+        .0.join("\n  ")
+    )]
+    OtherDefinitions(Vec<String>),
+    #[error(
         "this was undone on PostgreSQL at the cutover, and only tidepool knew whether a migration has dropped it since:\n  {};\n\
         Say --suspended=restore to have it all done again, or run what you still want yourself and say --suspended=leave",
         .0.join(";\n  ")

@@ -71,14 +71,11 @@ fn with_extensions(tidepool: &mut Client, row: &Row) -> Result<String, Error> {
 }
 
 fn twin(row: &Row) -> Twin {
-    let (change, print) = match row.get::<_, Option<&str>>(3) {
-        None => {
-            ("VIEW pg_temp.trial AS".to_owned(), "SELECT pg_get_viewdef('pg_temp.trial'::regclass)")
-        }
-        Some(head) => (
-            format!("{} pg_temp.{head}", if row.get(4) { "PROCEDURE" } else { "FUNCTION" }),
-            "SELECT pg_get_function_sqlbody(oid) FROM pg_proc WHERE pronamespace = pg_my_temp_schema() AND prosqlbody IS NOT NULL",
-        ),
-    };
-    Twin { change: format!("CREATE OR REPLACE {change} "), print: print.into(), ..Twin::default() }
+    let Some(head) = row.get::<_, Option<&str>>(3) else { return Twin::of_view() };
+    let kind = if row.get(4) { "PROCEDURE" } else { "FUNCTION" };
+    Twin {
+        change: format!("CREATE OR REPLACE {kind} pg_temp.{head} "),
+        print: "SELECT pg_get_function_sqlbody(oid) FROM pg_proc WHERE pronamespace = pg_my_temp_schema() AND prosqlbody IS NOT NULL".into(),
+        ..Twin::default()
+    }
 }

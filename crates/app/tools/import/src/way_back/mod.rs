@@ -6,6 +6,7 @@
 mod bodies;
 pub(crate) mod closing;
 mod coverage;
+mod definitions;
 mod policies;
 mod reprint;
 mod rights;
@@ -55,7 +56,7 @@ pub struct GoBackOptions {
     /// Without tidepool, what becomes of the triggers' modes, forced row security and owners' revoked privileges that the cutover suspended
     #[arg(long, env = "TIDEPOOL_GO_BACK_SUSPENDED", value_name = "CHOICE")]
     suspended: Option<Suspended>,
-    /// Go back though PostgreSQL still has rights or passwords that were revoked or changed on tidepool
+    /// Go back though PostgreSQL still has rights, passwords or definitions that were revoked or changed on tidepool
     #[arg(long, env = "TIDEPOOL_GO_BACK_ACCEPT_OLD_RIGHTS")]
     accept_old_rights: bool,
     /// How many pieces to compare at once
@@ -122,6 +123,9 @@ impl Return<'_> {
             return Err(Error::OldRights(old_rights));
         }
         old_rights.iter().for_each(|it| tell(News::Warning(&format!("PostgreSQL still has {it}"))));
+        check_definitions(postgres, tidepool, options)?
+            .iter()
+            .for_each(|it| tell(News::Warning(it)));
         subscription.await_copies(postgres)?;
         while subscription.catch_up(postgres, tidepool)? > MOST_LAG {
             tell(News::Progress("PostgreSQL is catching up."));
@@ -147,6 +151,8 @@ impl Return<'_> {
 
         let Return { postgres, tidepool, subscription, options, tell, .. } = &mut self;
         let left_behind = coverage::check(postgres, tidepool, &options.exemptions)?;
+        // A migration may have come since they were first compared.
+        check_definitions(postgres, tidepool, options)?;
         sequences::copy(tidepool, postgres, &left_behind)?;
         subscription.catch_up(postgres, tidepool)?;
         if subscription.last_commit(postgres)? != last_commit {
@@ -183,6 +189,19 @@ impl Return<'_> {
             }
         }
         if different.is_empty() { Ok(equal) } else { Err(Error::Diverged(different)) }
+    }
+}
+
+/// Returns the differences that the operator consents to.
+fn check_definitions(
+    postgres: &mut Client,
+    tidepool: &mut Client,
+    options: &GoBackOptions,
+) -> Result<Vec<String>, Error> {
+    let differences = definitions::that_differ(postgres, tidepool)?;
+    match differences.is_empty() || options.accept_old_rights {
+        true => Ok(differences),
+        false => Err(Error::OtherDefinitions(differences)),
     }
 }
 
@@ -311,7 +330,7 @@ fn open_unproved(
         tell(News::Warning(&format!("{name} was not followed, so it may lack rows of any age")));
     }
     tell(News::Warning(
-        "any right or password that was revoked or changed only on tidepool is valid again",
+        "any right or password that was revoked or changed only on tidepool is valid again, and any constraint or trigger that was added only there is gone",
     ));
     subscription.while_stopped(postgres, |postgres| {
         sequences::derive(postgres, tell)?;

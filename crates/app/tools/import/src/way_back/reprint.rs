@@ -22,6 +22,15 @@ pub(super) struct Twin {
 }
 
 impl Twin {
+    /// It takes queries.
+    pub fn of_view() -> Twin {
+        Twin {
+            change: "CREATE OR REPLACE VIEW pg_temp.trial AS ".into(),
+            print: "SELECT pg_get_viewdef('pg_temp.trial'::regclass)".into(),
+            ..Twin::default()
+        }
+    }
+
     /// They are not if PostgreSQL does not take one.
     pub fn are_alike(&self, postgres: &mut Client, old: &str, new: &str) -> Result<bool, Error> {
         if old == new {
