@@ -149,3 +149,47 @@ fn a_follower_takes_only_definitions_and_a_closed_tidepool_nothing() {
         it.target(PAY);
     });
 }
+
+#[test]
+fn a_closed_source_gives_no_ids_and_is_as_before_once_it_is_open() {
+    let functions = "SELECT it::text FROM pg_proc it WHERE proname ~ '^(nextval|setval|tidepool_.*)$' ORDER BY oid";
+    let setup = format!(
+        "{PAYMENTS}; CREATE SEQUENCE rounds MAXVALUE 9 CYCLE CACHE 2; GRANT ALL ON rounds TO app;
+         CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('public.rounds'); END $$;
+         ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO app"
+    );
+    let draws = [
+        "SELECT nextval('payments_id_seq')",
+        "SELECT pg_catalog.nextval(oid) FROM pg_class WHERE relkind = 'S'",
+        "SELECT draw()",
+        "SELECT setval('rounds', 5)",
+        "SELECT setval('rounds', 5, false)",
+        "CREATE TEMP TABLE batch (id int DEFAULT nextval('rounds')); INSERT INTO batch DEFAULT VALUES",
+    ];
+    for by_hand in [false, true] {
+        on_both(&setup, |it| {
+            let before = it.source(functions);
+            let it = match by_hand {
+                true => {
+                    succeed(&mut it.import(CUT_OVER));
+                    it
+                }
+                false => with_a_way_back(it),
+            };
+            assert_refuses(it.postgres.connect("postgres"), &draws);
+            it.change_source(
+                "CREATE TEMP TABLE report (line serial); INSERT INTO report DEFAULT VALUES",
+            );
+            if by_hand {
+                it.change_source(moving::REOPEN);
+            } else {
+                succeed(&mut it.go_back());
+            }
+            assert_eq!(rows(&mut it.source_as("app").unwrap(), "SELECT nextval('rounds')"), ["1"]);
+            if by_hand {
+                it.source("DROP SCHEMA tidepool_fence CASCADE");
+            }
+            assert_eq!(it.source(functions), before);
+        });
+    }
+}

@@ -1,10 +1,10 @@
 //! Refusing writes to a side that is closed. No setting keeps a superuser out, but a trigger binds it too.
 //!
-//! `fence.sql` has PostgreSQL's. tidepool refuses by itself, at [`crate::notes::Note::Fence`]. Its triggers are for a
+//! `fence.sql` and `draws.sql` have PostgreSQL's. tidepool refuses by itself, at [`crate::notes::Note::Fence`]. Its triggers are for a
 //! node of release 0.6. None refuses anything once the database is open, so opening it never waits for their removal,
 //! which needs each table's readers gone.
 
-use postgres::Client;
+use postgres::{Client, Transaction};
 
 use crate::{Error, News};
 
@@ -23,7 +23,7 @@ pub(crate) enum Side {
 
 /// Comes after the database was closed and its sessions ended. Waits for whoever has written since.
 pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(), Error> {
-    let (subject, is_closed, mode) = match side {
+    let (subject, admits_no_one, mode) = match side {
         Side::Postgres => ("the source", "datconnlimit = 0", "ALWAYS"),
         Side::Tidepool => ("tidepool", "true", ""),
     };
@@ -35,23 +35,28 @@ pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(
     }
     let schema =
         if triggers(client)?.is_none() { format!("CREATE SCHEMA {NAME};") } else { String::new() };
+    let is_closed = format!(
+        "EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
+                 WHERE datname = current_database() AND {admits_no_one} AND 'default_transaction_read_only=on' = ANY (setconfig))"
+    );
+    let refuse_if_closed = format!(
+        "IF has_table_privilege('pg_database', 'SELECT') AND has_table_privilege('pg_db_role_setting', 'SELECT')
+            AND current_setting('tidepool_import.passes_fence', true) IS DISTINCT FROM 'on' THEN
+             IF {is_closed} THEN
+                 RAISE read_only_sql_transaction USING MESSAGE = 'this database is closed, since its clients have been moved to another';
+             END IF;
+         END IF;"
+    );
     let functions = match side {
-        Side::Postgres => include_str!("fence.sql"),
-        Side::Tidepool => ON_TIDEPOOL,
+        Side::Postgres => concat!(include_str!("draws.sql"), include_str!("fence.sql"))
+            .replace("REFUSE_IF_CLOSED", &refuse_if_closed)
+            .replace("IS_CLOSED", &is_closed),
+        Side::Tidepool => ON_TIDEPOOL.into(),
     };
     client.batch_execute(&format!(
         "{QUIETLY}; {schema} GRANT USAGE ON SCHEMA {NAME} TO PUBLIC;
-         CREATE OR REPLACE FUNCTION {NAME}.check() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-         BEGIN
-             IF NOT (has_table_privilege('pg_database', 'SELECT') AND has_table_privilege('pg_db_role_setting', 'SELECT'))
-                OR current_setting('tidepool_import.passes_fence', true) = 'on' THEN
-                 RETURN;
-             ELSIF EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
-                           WHERE datname = current_database() AND {is_closed}
-                             AND 'default_transaction_read_only=on' = ANY (setconfig)) THEN
-                 RAISE read_only_sql_transaction USING MESSAGE = 'this database is closed, since its clients have been moved to another';
-             END IF;
-         END $$;
+         CREATE OR REPLACE FUNCTION {NAME}.check() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
+         AS $$ BEGIN {refuse_if_closed} END $$;
          GRANT EXECUTE ON FUNCTION {NAME}.check() TO PUBLIC;
          {functions}"
     ))?;
@@ -76,6 +81,15 @@ pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(
              EXECUTE format('ALTER TABLE ONLY %s ENABLE {mode} TRIGGER {NAME}', it.name)"
         ),
     )
+}
+
+/// For the transaction that opens PostgreSQL, so that no client's plan has a function that is then dropped.
+pub(crate) fn unfence_draws(postgres: &mut Transaction<'_>) -> Result<(), Error> {
+    let is_fenced = "SELECT to_regproc('pg_catalog.tidepool_unfence_draws') IS NOT NULL";
+    if postgres.query_one(is_fenced, &[])?.get(0) {
+        postgres.batch_execute("SELECT pg_catalog.tidepool_unfence_draws()")?;
+    }
+    Ok(())
 }
 
 /// Comes after the database was opened, so it holds no client up for long, and a failure does no harm.

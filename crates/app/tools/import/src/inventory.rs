@@ -75,7 +75,8 @@ const REFUSALS: &[(&str, &str)] = &[
              UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
              UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typtype IN ('d', 'e', 'r')
          ) object(classid, objid, schema) JOIN pg_namespace n ON n.oid = schema
-         WHERE objid >= 16384 AND nspname IN ('pg_catalog', 'information_schema') AND NOT EXISTS (
+         WHERE objid >= 16384 AND nspname IN ('pg_catalog', 'information_schema')
+           AND objid NOT IN (SELECT oid FROM pg_proc WHERE proname IN ('tidepool_fence_draw', 'tidepool_unfence_draws')) AND NOT EXISTS (
              SELECT FROM pg_depend d WHERE (d.classid, d.objid, deptype) = (object.classid, object.objid, 'e'))",
     ),
     (

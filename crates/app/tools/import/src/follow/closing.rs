@@ -75,6 +75,7 @@ pub(crate) fn open(source: &mut Transaction<'_>) -> Result<(), Error> {
     let database = database_of(source)?;
     source.batch_execute(&format!("ALTER DATABASE {database} CONNECTION LIMIT {limit}"))?;
     Note::Cutover.take(source)?;
+    fence::unfence_draws(source)?;
     notes::restore_read_only(source)
 }
 
