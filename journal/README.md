@@ -252,6 +252,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Keeping commits for a backup that is away](the-spool.md)
 - [Catching up from the spool](catching-up.md)
 - [Swapping two sites' roles](switchover.md)
+- [Two things that no copy can know](what-no-copy-can-know.md)
 - [Closing a site that another has replaced](closing-a-replaced-site.md)
 - [Listing what a failover has lost](listing-lost-commits.md)
 - [Undoing one mistake](undoing-one-mistake.md)

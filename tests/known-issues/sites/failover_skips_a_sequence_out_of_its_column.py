@@ -1,10 +1,8 @@
 """After a failover, inserts that worked before should work. A sequence skips "at most a sixteenth of those that it and
 its columns have left", and the command "names each sequence that this limit holds back" (docs/standby.md). In
-these schemas it skips 20 million, says nothing, and every later insert fails.
+this schema it skips 20 million, says nothing, and every later insert fails.
 
-Cause: `column_limits` in crates/app/tools/backup/src/skipping.rs looks only at a column's own default (not its
-domain's, nor a function that the default calls), and `largest_integer_of` takes varchar(n) for n digits though the
-default adds a prefix. With lpad() the ids are cut, so they collide.
+Cause: crates/app/tools/backup/src/formats.rs follows a number through expressions and calls, not through variables.
 """
 
 from _twin_sites import Twins, ask, crash
@@ -22,20 +20,16 @@ def fail_over(schema):
         expect(not any(it.state for it in answers), f"the new primary answers {answers}; promote had warned {said!r}")
 
 
-def default_of_a_domain():
-    fail_over("create domain code as smallint default nextval('s'); create table t (id code primary key)")
-
-
-def prefix():
-    fail_over("create table t (id varchar(10) primary key default 'INV-' || nextval('s'))")
-
-
-def padded():
-    fail_over("create table t (id char(10) primary key default 'INV-' || lpad(nextval('s')::text, 6, '0'))")
+def through_a_variable():
+    fail_over(
+        "create function number() returns text language plpgsql as "
+        "$$ declare n bigint := nextval('s'); begin return 'INV-' || n; end $$;"
+        "create table t (id varchar(10) primary key default number())"
+    )
 
 
 def control():
-    fail_over("create table t (id smallint primary key default nextval('s'))")
+    fail_over("create table t (id varchar(10) primary key default 'INV-' || nextval('s'))")
 
 
-main(default_of_a_domain, prefix, padded, control)
+main(through_a_variable, control)

@@ -67,6 +67,40 @@ fn a_failover_keeps_sequences_within_their_columns_and_names_the_short_ones() {
 }
 
 #[test]
+fn a_failover_leaves_room_for_what_defaults_and_triggers_make_of_a_number() {
+    // Each has the sequence and the table `$`, and room for that many digits.
+    let schemas = [
+        ("CREATE DOMAIN $_code AS numeric(4) DEFAULT nextval('$_id'); CREATE TABLE $ (id $_code)", 4),
+        ("CREATE TABLE $ (id varchar(10) DEFAULT 'INV-' || nextval('$_id'))", 6),
+        ("CREATE TABLE $ (id text DEFAULT 'INV-' || lpad(nextval('$_id')::text, 5, '0'))", 5),
+        ("CREATE TABLE $ (id text DEFAULT to_char(nextval('$_id'), 'FM000000'))", 6),
+        ("CREATE TABLE $ (id char(11) DEFAULT (to_char(now(), 'YYYY') || '-') || CAST(nextval('$_id') AS text))", 6),
+        ("CREATE TABLE $ (id varchar(9) DEFAULT concat('AB', nextval('$_id'), '/X'))", 5),
+        ("CREATE TABLE $ (id varchar(9) DEFAULT format('AB%s', nextval('$_id')))", 7),
+        ("CREATE FUNCTION $_next() RETURNS text RETURN 'A-' || nextval('$_id'); CREATE TABLE $ (id varchar(7) DEFAULT $_next())", 5),
+        ("CREATE TABLE $ (id varchar(8), year smallint); CREATE FUNCTION $_fill() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN IF new.id IS NULL THEN new.id := ''AB'' || nextval(''$_id''); END IF; RETURN new; END';
+          CREATE TRIGGER fill BEFORE INSERT ON $ FOR EACH ROW EXECUTE FUNCTION $_fill()", 6),
+        ("CREATE TABLE $ (id bigint DEFAULT nextval('$_id') CHECK (id BETWEEN 1 AND 99999))", 5),
+        ("CREATE TABLE $ (id int DEFAULT nextval('$_id') CHECK (id > 0 AND id <= 9999))", 4),
+        ("CREATE TABLE $ (id numeric DEFAULT nextval('$_id') UNIQUE); CREATE TABLE $_lines (id numeric(6) REFERENCES $ (id))", 6),
+    ];
+    let (pair, named) =
+        (Pair::small(), |sql: &str, at: usize| sql.replace('$', &format!("bills{at}")));
+    for (at, (schema, _)) in schemas.iter().enumerate() {
+        pair.run(0, &named(&format!("CREATE SEQUENCE $_id; {schema}"), at));
+    }
+    drop(pair.tools());
+    succeed(&mut pair.command(1, "promote --accept-loss --from"));
+    for (at, (schema, digits)) in schemas.into_iter().enumerate() {
+        let skipped = (10_u64.pow(digits) - 2) / 16;
+        let next =
+            pair.run(1, &named("INSERT INTO $ DEFAULT VALUES; SELECT last_value FROM $_id", at));
+        assert_eq!(next, [(skipped + 2).to_string()], "{schema}");
+    }
+}
+
+#[test]
 fn no_time_goes_back_at_a_switchover() {
     let pair = Pair::small();
     let _node = shift_clock(&pair.sites[0], 0, "+4.5");
