@@ -227,6 +227,40 @@ fn no_password_is_carried_on_rules_that_only_seem_to_admit_it() {
     }
 }
 
+const ANN: &str = "CREATE USER ann PASSWORD 'secret'";
+
+#[test]
+fn no_password_is_carried_on_rules_that_a_link_has_come_to_lead_to() {
+    for loaded in ["reject", "ldap ldapserver=127.0.0.1 ldapprefix=cn="] {
+        let it = Move::new(ANN);
+        let link = it.source("SHOW hba_file").remove(0);
+        let point_at = |end: &str| {
+            std::fs::remove_file(&link).unwrap();
+            std::os::unix::fs::symlink(format!("{link}.{end}"), &link).unwrap();
+        };
+        for (end, method) in [("open", "md5"), ("shut", loaded)] {
+            point_at(end);
+            load_rules(&it, &format!("host all ann all {method}"));
+        }
+        point_at("open");
+        assert_names(&it.warnings(CUT_OVER), &["does not ask ann for a password"]);
+        assert!(it.target_as("ann").is_none(), "{loaded}");
+    }
+}
+
+#[test]
+fn no_password_is_carried_once_an_included_file_has_been_removed() {
+    let Some(it) = from_18(ANN) else { return };
+    let included = it.source("SHOW hba_file")[0].replace("pg_hba.conf", "barred");
+    std::fs::write(&included, "host all ann all reject").unwrap();
+    load_rules(&it, "include_if_exists barred\nhost all ann 10.0.0.0/8 md5");
+    // A file's times are in whole seconds.
+    it.source("SELECT pg_sleep(1.1)");
+    std::fs::remove_file(&included).unwrap();
+    assert_names(&it.warnings(CUT_OVER), &["barred is missing"]);
+    assert!(it.target_as("ann").is_none());
+}
+
 #[test]
 fn a_role_that_the_source_keeps_out_gets_no_password() {
     let roles = ["clerk", "suspended", "by_ident", "elsewhere"];

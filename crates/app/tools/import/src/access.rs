@@ -96,7 +96,7 @@ impl Access {
             crate::way_back::NAME
         );
         access.own_roles.extend(objects(source, &of_ways_back)?);
-        access.roles(source, target)?;
+        access.roles(address, source, target)?;
         access.memberships(source)?;
         access.newer_privileges(source)?;
         access.public_schema(source)?;
@@ -185,7 +185,12 @@ impl Access {
         }
     }
 
-    fn roles(&mut self, source: &mut Client, target: &mut Transaction<'_>) -> Result<(), Error> {
+    fn roles(
+        &mut self,
+        address: &Address,
+        source: &mut Client,
+        target: &mut Transaction<'_>,
+    ) -> Result<(), Error> {
         let existing = target.query("SELECT rolname::text FROM pg_roles ORDER BY 1", &[])?;
         let mut strangers: Vec<&str> = existing.iter().map(|row| row.get(0)).collect();
         let sql = format!(
@@ -195,7 +200,7 @@ impl Access {
              FROM {} WHERE rolname !~ '^pg_' AND rolname <> ALL ($1::text[]) ORDER BY 1",
             catalog_of_roles(source)?
         );
-        let hba = Hba::read(source)?;
+        let hba = Hba::read(source)?.verified(address, source)?;
         if let Some(doubt) = &hba.doubt {
             self.warn(format!("no password is carried, since the rules of the source's pg_hba.conf are in doubt: {doubt}"));
         }

@@ -8,6 +8,9 @@ use std::net::{IpAddr, Ipv4Addr};
 use ipnet::IpNet;
 use postgres::{Client, Row};
 
+use crate::access::catalog_of_roles;
+use crate::address::Address;
+use crate::hba_greetings::{self, Greeting};
 use crate::inventory::objects;
 use crate::{Error, hba_files};
 
@@ -53,6 +56,7 @@ struct Rule {
     transports: [bool; 2],
     clients: Clients,
     demand: Demand,
+    greeting: Greeting,
     /// By the role's name or a group's, and not by `all`.
     is_named: bool,
 }
@@ -83,6 +87,37 @@ impl Hba {
             }
         }
         Ok(hba)
+    }
+
+    /// A link may have moved since the last reload, which no file's time shows. So the source must greet as its files say,
+    /// wherever they admit a password from here.
+    pub fn verified(self, address: &Address, source: &mut Client) -> Result<Hba, Error> {
+        let session = "SELECT inet_client_addr(), ssl, current_database()::text FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
+        let session = source.query_one(session, &[])?;
+        let Some(here) = session.get::<_, Option<IpAddr>>(0) else { return Ok(self) };
+        let transport = usize::from(session.get::<_, bool>(1));
+        let may_match = |it: &&Rule| {
+            it.transports[transport]
+                && !matches!(it.clients, Clients::Network(network) if !network.contains(&here))
+        };
+        let carried = format!(
+            "SELECT rolname::text FROM {} WHERE rolpassword ~ '^SCRAM-'",
+            catalog_of_roles(source)?
+        );
+        for role in objects(source, &carried)?.iter().filter(|it| self.admits_password_of(it)) {
+            if let Some(first) = self.rules[role].iter().find(may_match)
+                && first.demand == Demand::Password
+                && !matches!(first.clients, Clients::Named(_))
+                && hba_greetings::of(address, session.get(2), role)?
+                    .is_some_and(|it| it != first.greeting)
+            {
+                let doubt = format!(
+                    "the server does not ask {role} for a password as they say, so it has loaded others"
+                );
+                return Ok(Hba { rules: BTreeMap::new(), doubt: Some(doubt) });
+            }
+        }
+        Ok(self)
     }
 
     pub fn admits_password_of(&self, role: &str) -> bool {
@@ -140,7 +175,12 @@ impl Rule {
             "hostgssenc" => [false, false],
             _ => [true, true],
         };
-        Rule { transports, clients, demand, is_named: row.get(6) }
+        let greeting = match row.get(4) {
+            "password" => Greeting::AsksInClear,
+            "md5" | "scram-sha-256" => Greeting::AsksForHash,
+            _ => Greeting::Other,
+        };
+        Rule { transports, clients, demand, greeting, is_named: row.get(6) }
     }
 
     fn admits(&self) -> bool {

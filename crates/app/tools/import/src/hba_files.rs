@@ -34,7 +34,14 @@ pub(crate) fn doubt(source: &mut Client) -> Result<Option<String>, Error> {
         if !seen.insert(path.clone()) {
             continue;
         }
-        let Some(file) = source.query_opt(FILE, &[&path])? else { continue };
+        let Some(file) = source.query_opt(FILE, &[&path])? else {
+            if was_perhaps_removed(source, &path)? {
+                return Ok(Some(format!(
+                    "{path} is missing, and may have been there when the server last loaded its rules"
+                )));
+            }
+            continue;
+        };
         if file.get(0) {
             return Ok(Some(format!("{path} has changed since the server last loaded it")));
         } else if file.get(1) {
@@ -55,6 +62,16 @@ pub(crate) fn doubt(source: &mut Client) -> Result<Option<String>, Error> {
         }
     }
     Ok(None)
+}
+
+/// Whether the nearest directory above a missing file has changed.
+fn was_perhaps_removed(source: &mut Client, path: &str) -> Result<bool, Error> {
+    for directory in Path::new(path).ancestors().skip(1) {
+        if let Some(found) = source.query_opt(FILE, &[&directory.display().to_string()])? {
+            return Ok(found.get(0));
+        }
+    }
+    Ok(true)
 }
 
 /// With their quotes, and up to the comment.

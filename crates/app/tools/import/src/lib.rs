@@ -22,6 +22,7 @@ mod fingerprint;
 mod follow;
 mod hba;
 mod hba_files;
+mod hba_greetings;
 mod interruption;
 mod inventory;
 mod locale;
@@ -31,6 +32,7 @@ mod printable;
 mod rows;
 mod schema;
 mod settings;
+mod socket;
 mod way_back;
 
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
