@@ -98,7 +98,11 @@ pub(crate) fn change(id: ObjectId, object: Option<&Object>) -> Change {
         _ => &[],
     };
     let authors = Vec::from_iter(triggers.iter().map(|it| it.author));
-    let authors = authors.iter().any(Option::is_some).then(|| encode(&authors));
+    let conditions = Vec::from_iter(triggers.iter().map(|it| it.is_owners_condition));
+    let authors = match conditions.contains(&true) {
+        true => Some(encode(&(authors, conditions))),
+        false => authors.iter().any(Option::is_some).then(|| encode(&authors)),
+    };
     let annex = match &object {
         Some(Object::Table(table)) => {
             let all = Vec::from_iter(table.indexes.iter().map(|it| (it.reverse_tree, it.upkeep)));
@@ -223,8 +227,13 @@ pub(crate) fn decode(row: &[u8]) -> Result<Option<Object>> {
                     Some(Object::View(view)) => &mut std::sync::Arc::make_mut(view).triggers,
                     _ => return Err(unreadable()),
                 };
-                let authors: Vec<_> = postcard::from_bytes(authors).map_err(|_| unreadable())?;
+                let (authors, conditions): (Vec<_>, Vec<_>) =
+                    postcard::from_bytes(&[authors, &[0]].concat()).map_err(|_| unreadable())?;
                 triggers.iter_mut().zip(authors).for_each(|(it, author)| it.author = author);
+                triggers
+                    .iter_mut()
+                    .zip(conditions)
+                    .for_each(|(it, is)| it.is_owners_condition = is);
             }
             if let Some(Object::Table(table)) = &mut object
                 && table.answers == crate::Answers::Old

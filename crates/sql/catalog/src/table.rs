@@ -599,6 +599,9 @@ pub struct Trigger {
     /// Who made it, if that was by a grant and not as the table's owner.
     #[serde(with = "stored_form::omitted")]
     pub author: Option<ObjectId>,
+    /// The table's owner is known to have written its condition. Dumps and earlier releases don't say that.
+    #[serde(with = "stored_form::omitted")]
+    pub is_owners_condition: bool,
 }
 
 /// Under which `session_replication_role` a trigger fires.

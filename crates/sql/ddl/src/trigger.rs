@@ -51,6 +51,10 @@ impl Ddl<'_> {
                 table.name
             );
         }
+        let author = self.author_of_trigger(&table, text);
+        // Every dump begins by turning that off.
+        let is_restored =
+            self.host.current_setting("check_function_bodies").is_ok_and(|it| it == "off");
         let mut trigger = Trigger {
             id: self.session.new_id().await?,
             name: name.clone(),
@@ -73,7 +77,10 @@ impl Ddl<'_> {
             is_constraint: statement.isconstraint,
             deferrable: Deferrable::new(statement.deferrable, statement.initdeferred),
             comment: None,
-            author: self.author_of_trigger(&table, text),
+            author,
+            is_owners_condition: statement.when_clause.is_some()
+                && author.is_none()
+                && !is_restored,
         };
         let columns = &trigger.update_columns;
         if let Some(twice) = (1..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {

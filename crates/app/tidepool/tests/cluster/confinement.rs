@@ -178,6 +178,29 @@ fn a_trigger_has_the_rights_of_the_grantee_who_made_it() {
 }
 
 #[test]
+fn a_restored_triggers_condition_has_only_the_rights_that_all_have() {
+    let cluster = start("--nodes 2");
+    let (admin, writer) = (&mut cluster.connect(0), &mut cluster.connect(1));
+    rows(admin, SCHEMA);
+    rows(admin, "CREATE FUNCTION first_pin() RETURNS text LANGUAGE sql AS 'TABLE public.cards'");
+    rows(writer, "SET tidepool.confine_code = on");
+    let pay = "INSERT INTO cards VALUES ('')";
+    for condition in ["withheld() = ''", "setval('loot', 7) = 0", "first_pin() = ''"] {
+        let trigger = format!(
+            "CREATE OR REPLACE TRIGGER g BEFORE INSERT ON cards WHEN ({condition}) EXECUTE FUNCTION obey('')"
+        );
+        rows(
+            admin,
+            &format!("SET check_function_bodies = false; {trigger}; RESET check_function_bodies"),
+        );
+        assert_eq!(sqlstate(writer, pay), "42501", "{condition}");
+        rows(admin, pay);
+        rows(admin, &trigger);
+        rows(writer, pay);
+    }
+}
+
+#[test]
 fn views_fill_a_materialized_view_with_what_its_owner_reads_but_write_nothing_as_that_role() {
     let cluster = start("--nodes 1");
     let admin = &mut cluster.connect(0);

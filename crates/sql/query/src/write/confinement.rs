@@ -21,7 +21,7 @@ pub(crate) async fn evaluate_for(
         return evaluate_alone(expr, row, &[], host).await;
     }
     if !host.confine(owner) {
-        // A dump names no trigger's author, so even a trusted owner's table may hold another's condition.
+        // Even a trusted owner may have copied another's expression, as a dump does.
         let caller = host.environment().viewer.role;
         host.act_as(caller, Acting::Restricted);
     }

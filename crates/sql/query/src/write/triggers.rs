@@ -1,6 +1,6 @@
 //! Which triggers fire, and with what.
 
-use tidepool_catalog::{DueWork, Firing, Table, Trigger};
+use tidepool_catalog::{DueWork, Firing, ObjectId, Table, Trigger};
 use tidepool_types::{Result, Value, sql_error};
 
 use super::foresight::{Foreseer, LEAST_CALLS, Rows};
@@ -200,7 +200,9 @@ impl TableLayout {
             let absent = vec![Value::Null; self.table.columns.len()];
             let both = [occasion.old.unwrap_or(&absent), occasion.new.unwrap_or(&absent)].concat();
             let condition = &self.trigger_conditions[index];
-            let author = trigger.author.unwrap_or(self.owner());
+            let unnamed =
+                if trigger.is_owners_condition { self.owner() } else { ObjectId::EVERYONE };
+            let author = trigger.author.unwrap_or(unnamed);
             if !evaluate_for(author, condition, &both, host).await?.is_true() {
                 return Ok(None);
             }
