@@ -229,7 +229,12 @@ fn a_mount_point_that_once_was_the_repository_is_not_taken_for_it() {
             Background::start(cluster.tidepool(&["backup", "--follow", "--to"]).arg(&archive))
         });
         let moment = pay_twice(&cluster);
-        await_complaint(&mut backup);
+        if has_run {
+            await_complaint(&mut backup);
+        } else {
+            // A deletion would look the same, so it backs up there meanwhile.
+            backup.output_line();
+        }
 
         swap_under(&backup, &beneath, &volume);
         wait_for_the_archive(&archive);

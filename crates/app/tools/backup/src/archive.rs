@@ -309,6 +309,13 @@ impl Archive {
         Ok(homed)
     }
 
+    /// Whether a cursor's series once reached that far in this very place, and not only on a volume that is mounted over it.
+    pub async fn has_held(&self, tag: u32, through: Timestamp) -> bool {
+        let reaches =
+            |end: End| end.through >= through && self.series(end.series).tag() == Some(tag);
+        self.ask_volume(Volume::held_ends).await.is_none_or(|ends| ends.into_iter().any(reaches))
+    }
+
     pub async fn notice_names(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let files = self.store.list_with_delimiter(None).await?.objects.into_iter();
         Ok(files.map(|it| it.location.to_string()).filter(|it| it.starts_with(prefix)).collect())
@@ -454,12 +461,6 @@ impl Series {
     pub async fn is_at_home(&self) -> bool {
         let name = self.name.clone();
         self.archive.ask_volume(move |it| it.has(&name)).await.unwrap_or(true)
-    }
-
-    /// Whether it once reached that far in this very place. If not, it may be an old copy beneath a mount point.
-    pub async fn has_reached(&self, through: Timestamp) -> bool {
-        let name = self.name.clone();
-        self.archive.ask_volume(move |it| it.has_held(&name, through)).await.unwrap_or(true)
     }
 
     /// Notes its last segment. Writes then wait while the directory is only a mount point.

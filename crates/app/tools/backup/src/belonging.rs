@@ -30,6 +30,9 @@ pub(crate) struct Cursors {
     absent: Vec<u32>,
     /// Those of `absent` and `shortened` whose last segment this directory is not known to have held.
     unmounted: Vec<u32>,
+    /// Those of `absent` whose last segment it has held. Their files were deleted, or moved to a volume that has never been mounted.
+    /// So a new series begins, and they are kept beside it.
+    emptied: Vec<u32>,
     /// Those of `whole` that have another name: another spelling of this place's, or that of a copy which is just taking over.
     renamed: Vec<u32>,
     /// Whether the cluster's commits go on only under other names.
@@ -52,20 +55,27 @@ impl Cursors {
         let mut goes_on_elsewhere = false;
         for (&tag, cursor) in spool.cursors.iter().filter(|it| it.1.terms.is_followed) {
             let is_namesake = cursor.shares_name_with(terms);
+            let has_held = async || match archive {
+                Some(archive) => archive.has_held(tag, cursor.stored).await,
+                None => false,
+            };
             match here.iter().find(|it| it.tag() == Some(tag)) {
                 Some(series) if reaches(series, cursor.stored).await? => {
                     cursors.whole.push(tag);
                     cursors.renamed.extend((!is_namesake).then_some(tag));
                 }
-                Some(series) if is_namesake => {
+                Some(_) if is_namesake => {
                     cursors.shortened.push(tag);
-                    let has_lost_files = series.has_reached(cursor.stored).await;
-                    cursors.unmounted.extend((!has_lost_files).then_some(tag));
+                    cursors.unmounted.extend((!has_held().await).then_some(tag));
                 }
                 Some(_) => cursors.is_old_copy = true,
                 None if is_namesake => {
                     cursors.absent.push(tag);
-                    cursors.unmounted.extend((is_directory && !cursor.is_in_doubt).then_some(tag));
+                    match is_directory && !cursor.is_in_doubt {
+                        true if terms.is_followed && has_held().await => cursors.emptied.push(tag),
+                        true => cursors.unmounted.push(tag),
+                        false => {}
+                    }
                 }
                 None => goes_on_elsewhere = true,
             }
@@ -102,7 +112,13 @@ impl Cursors {
     /// Those that a new series here takes the place of.
     pub fn replaceable(self) -> Vec<u32> {
         let all = self.absent.into_iter().chain(self.whole).chain(self.shortened);
-        all.filter(|tag| !self.unmounted.contains(tag)).collect()
+        if !self.emptied.is_empty() {
+            tracing::error!(
+                "the repository has lost its series, so a new one begins. The cluster keeps the commits for the old one too, in case it \
+                 is on a volume that is not mounted. If it was deleted, stop the backup, and repeat --retire until nothing is kept"
+            );
+        }
+        all.filter(|tag| !self.unmounted.contains(tag) && !self.emptied.contains(tag)).collect()
     }
 
     /// The operator's word stands in for a proof, unless a backup is seen to store them somewhere else.

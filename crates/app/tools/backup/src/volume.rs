@@ -2,8 +2,8 @@
 //!
 //! A mount point may once have been the repository, and be empty now or hold an old copy. So only two things prove that a directory
 //! which lacks a series' end *has held* it: this process stored it in that very directory, or the directory's *label* says so.
-//! A label is an extended attribute that names the last segment stored. It outlasts a move of all files, so it proves nothing of a
-//! series that is gone altogether.
+//! A label is an extended attribute that names the last segment stored. It outlasts a move of all files, so it does not prove that a
+//! series which is gone altogether was deleted.
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -79,12 +79,10 @@ impl Volume {
         })
     }
 
-    pub fn has_held(&self, series: &str, through: Timestamp) -> bool {
+    /// What is known to have been stored in this very directory.
+    pub fn held_ends(&self) -> Vec<End> {
         let label = File::open(&self.directory).ok().and_then(|it| label_of(&it));
-        label
-            .into_iter()
-            .chain(self.own_end())
-            .any(|it| it.series == series && it.through >= through)
+        label.into_iter().chain(self.own_end()).collect()
     }
 
     /// From now on, the volume is away whenever the path leads to another directory, and that lacks this segment.
