@@ -60,7 +60,10 @@ impl Cursors {
                 None => false,
             };
             match here.iter().find(|it| it.tag() == Some(tag)) {
-                Some(series) if reaches(series, cursor.stored).await? => {
+                Some(series)
+                    if reaches(series, |token| cursor.has_pledged(token), cursor.stored)
+                        .await? =>
+                {
                     cursors.whole.push(tag);
                     cursors.renamed.extend((!is_namesake).then_some(tag));
                 }
@@ -165,10 +168,19 @@ async fn spool_of(source: &Target) -> Result<Spool, Error> {
     source.patience.persist(async || Ok(source.operator.spool().await?)).await
 }
 
-async fn reaches(series: &Series, stored: Timestamp) -> Result<bool, Error> {
+/// A cursor that a promotion has inherited stands beyond its series' end, but has that segment's token.
+async fn reaches(
+    series: &Series,
+    is_pledged: impl Fn(u64) -> bool,
+    stored: Timestamp,
+) -> Result<bool, Error> {
     match survey::Survey::of(series.clone()).await {
         Err(error) if error.is_of_one_file() => Ok(false),
-        survey => Ok(survey?.reach().1 >= stored),
+        survey => {
+            let survey = survey?;
+            let pledge = survey.end.as_ref().and_then(|(_, end)| end.pledge.as_ref());
+            Ok(survey.reach().1 >= stored || pledge.is_some_and(|it| is_pledged(it.token)))
+        }
     }
 }
 
