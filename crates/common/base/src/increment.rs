@@ -177,6 +177,13 @@ impl Edit {
         }
     }
 
+    /// Whether it sets a column that `increment` adds to or guards.
+    pub fn overwrites_what_matters_to(&self, increment: &Increment) -> bool {
+        let Edit::Set { column, .. } = *self else { return false };
+        increment.guards.iter().any(|guard| guard.column() == Some(column))
+            || increment.edits.iter().any(|it| it.column() == column && it.amount().is_some())
+    }
+
     /// Beyond its own size.
     pub fn heap_bytes(&self) -> usize {
         if let Edit::Set { value, .. } = self { value.len() } else { 0 }
@@ -232,6 +239,15 @@ impl Guard {
         }
     }
 
+    /// The same condition, for the row that a further increment leaves.
+    fn moved_by(&self, next: &Increment) -> Option<Guard> {
+        let mut moved = self.clone();
+        if let Guard::AtLeast { column, units } | Guard::AtMost { column, units } = &mut moved {
+            *units = units.checked_add(next.units_added_to(*column))?;
+        }
+        Some(moved)
+    }
+
     /// Whether it holds of a row to which its increment has been made.
     pub fn holds(&self, row: &[u8]) -> bool {
         let field = self.column().and_then(|column| Fields::of(row).nth(column.into()));
@@ -258,5 +274,63 @@ impl Increment {
     pub fn apply(&self, row: &[u8]) -> Option<Row> {
         let edited = Edit::apply_all(&self.edits, row)?;
         self.guards.iter().all(|guard| guard.holds(&edited)).then_some(edited)
+    }
+
+    /// One that a row admits only if it admits this and then `next`, and that leaves the same. There is none if either
+    /// sets a column that the other adds to or guards.
+    pub fn then(&self, next: &Increment) -> Option<Increment> {
+        if self.sets_what_matters_to(next) || next.sets_what_matters_to(self) {
+            return None;
+        }
+        let mut both = Increment { edits: self.edits.clone(), guards: Vec::new() };
+        next.edits.iter().for_each(|edit| edit.append_to(&mut both.edits));
+        for guard in &self.guards {
+            both.add_guard(guard.moved_by(next)?);
+        }
+        for edit in &self.edits {
+            let (Some(amount), column) = (edit.amount(), edit.column()) else { continue };
+            if both.edits.iter().filter(|it| it.column() == column).count() > 1 {
+                return None;
+            }
+            // The implicit range holds of the first value and the last, and so of any between them.
+            if amount.units().signum() * next.units_added_to(column).signum() < 0 {
+                let most = match amount.scale {
+                    0 => Amount::from(i64::MAX).units(),
+                    _ => Amount::MAX_UNITS,
+                };
+                let range = match amount.digits() > 0 {
+                    true => Guard::AtMost { column, units: most },
+                    false => Guard::AtLeast { column, units: -most },
+                };
+                both.add_guard(range.moved_by(next)?);
+            }
+        }
+        next.guards.iter().for_each(|guard| both.add_guard(guard.clone()));
+        Some(both)
+    }
+
+    /// Whether it sets a column that `other` adds to or guards.
+    fn sets_what_matters_to(&self, other: &Increment) -> bool {
+        self.edits.iter().any(|edit| edit.overwrites_what_matters_to(other))
+    }
+
+    fn units_added_to(&self, column: u16) -> i128 {
+        let own = self.edits.iter().filter(|edit| edit.column() == column);
+        own.filter_map(Edit::amount).map(Amount::units).sum()
+    }
+
+    /// Of two bounds on one side of a column, it keeps the tighter.
+    fn add_guard(&mut self, guard: Guard) {
+        use Guard::{AtLeast, AtMost};
+        for known in self.guards.iter_mut().filter(|it| it.column() == guard.column()) {
+            match (known, &guard) {
+                (AtLeast { units, .. }, AtLeast { units: new, .. }) => *units = (*units).max(*new),
+                (AtMost { units, .. }, AtMost { units: new, .. }) => *units = (*units).min(*new),
+                (known, _) if *known == guard => {}
+                _ => continue,
+            }
+            return;
+        }
+        self.guards.push(guard);
     }
 }

@@ -167,6 +167,25 @@ impl Bookings {
         self.all.insert(self.rank_of(booking.place), booking);
     }
 
+    /// A further booking becomes part of its transaction's first. Returns the place.
+    fn join(&mut self, booking: Booking) -> Place {
+        let first = self.all.entries_of(booking.transaction).next();
+        let Some((rank, place)) = first.map(|(rank, it)| (rank, it.place)) else {
+            let place = booking.place;
+            self.insert(booking);
+            return place;
+        };
+        self.all.change(rank, |first| {
+            first
+                .terms
+                .as_mut()
+                .zip(booking.terms.as_ref())
+                .into_iter()
+                .for_each(|(all, more)| all.add(more))
+        });
+        place
+    }
+
     /// Those beside which an increment must fit.
     fn counted_by(want: &Want) -> impl Fn(BookingKind) -> bool + use<> {
         let counts_closed = !matches!(want.turn, Turn::Lazy { is_holding: true, .. });
@@ -302,7 +321,7 @@ impl RowLocks {
                 _ => return Some(Outcome::Refused),
             },
         };
-        self.bookings.insert(Booking { transaction, grant, place, is_open: true, terms });
+        let place = self.bookings.join(Booking { transaction, grant, place, is_open: true, terms });
         Some(Outcome::Booked(place, leaf.newest(key).1))
     }
 }

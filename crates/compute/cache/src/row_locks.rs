@@ -237,7 +237,9 @@ impl RowLocks {
                 if !reserved.admits(&terms, &row) {
                     // A wait in vain would hold up all who come after it.
                     let depends = self.writers().any(|holder| holder.transaction != transaction)
-                        && !reserved.rule_out(&terms, &row);
+                        && !reserved.rule_out(&terms, &row)
+                        // The others may be held for its rank.
+                        && !(is_ranked && self.holders.of(transaction).any(|it| it.is_ranked));
                     return (!depends || planted!(refuse_without_waiting))
                         .then_some(Outcome::Refused);
                 }

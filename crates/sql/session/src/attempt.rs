@@ -32,6 +32,8 @@ pub(crate) struct Attempt {
     guesser: Option<Rc<Parsed>>,
     /// The transaction is open, and its next statement is the first after the rerun point.
     is_resuming: bool,
+    /// The transaction was begun by a statement such as SAVEPOINT, and has yet to come to a query.
+    pub awaits_first_query: bool,
     /// Of the statement that is about to begin: see `lookahead.rs`.
     pub is_commit_next: bool,
     /// The transaction has guessed wrong once.

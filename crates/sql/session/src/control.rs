@@ -48,13 +48,9 @@ impl Session {
             self.gate.admit(&transaction);
             transaction.set_memory(self.settings.transaction_memory_bytes);
             transaction.set_increments(self.settings.increments);
-            first.iter().for_each(|first| transaction.share_turn_habit(&first.drawing_habit));
-            if let Some(first) =
-                first.filter(|first| self.can_rerun() && self.attempt.should_start(first))
-            {
-                transaction.speculate();
-                transaction.share_habit(&first.drawing_habit);
-                transaction.stage(&first.rehearsal_habit, self.attempt.script());
+            match first {
+                Some(first) => self.begin_with(&transaction, first),
+                None => self.attempt.awaits_first_query = true,
             }
             self.activity.lock().transaction = Some(transaction.id());
             self.transaction = Some(transaction);
@@ -67,12 +63,27 @@ impl Session {
         Ok(())
     }
 
+    /// Decides by the transaction's first query whether it speculates.
+    fn begin_with(&mut self, transaction: &Transaction, first: &Rc<Parsed>) {
+        transaction.share_turn_habit(&first.drawing_habit);
+        if self.can_rerun() && self.attempt.should_start(first) {
+            transaction.speculate();
+            transaction.share_habit(&first.drawing_habit);
+            transaction.stage(&first.rehearsal_habit, self.attempt.script());
+        }
+    }
+
     /// Readies the transaction for a statement that reads or writes.
     pub(crate) async fn begin_query(&mut self, statement: &Rc<Parsed>) -> Result<()> {
         if self.transaction.is_some() {
             self.check_role().await?;
         }
         if !self.block.has_queried {
+            if std::mem::take(&mut self.attempt.awaits_first_query)
+                && let Some(transaction) = self.transaction.clone()
+            {
+                self.begin_with(&transaction, statement);
+            }
             self.begin(Some(statement)).await?;
             self.block.has_queried = true;
             self.transaction().fix_snapshot().await?;
@@ -340,8 +351,19 @@ impl Session {
         if statement.kind() == Kind::TransStmtRollback {
             self.verify_for_rollback().await?;
         }
-        self.make_final().await?;
         let name = &statement.savepoint_name;
+        let is_undone_by_rerun = match statement.kind() {
+            Kind::TransStmtSavepoint => true,
+            // A second run can't bring back one that is older than its rerun point.
+            Kind::TransStmtRelease => (self.attempt.rerun_point.as_ref()).is_some_and(|point| {
+                self.savepoint_named(name).is_ok_and(|depth| depth >= point.subtransactions)
+            }),
+            Kind::TransStmtCommit => self.block.phase == Phase::Explicit,
+            _ => false,
+        };
+        if !is_undone_by_rerun {
+            self.make_final().await?;
+        }
         match statement.kind() {
             Kind::TransStmtCommit => self.end_block("COMMIT", statement.chain).await,
             Kind::TransStmtRollback => self.end_block("ROLLBACK", statement.chain).await,

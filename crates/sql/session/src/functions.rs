@@ -110,7 +110,9 @@ impl Session {
         if self.calls.is_sealed && !function.only_reads() {
             return Err(tidepool_query::sealed(format_args!("call {}()", function.name)));
         }
-        match source_of(function) {
+        let is_undone_by_rerun = function.name == "set_config"
+            && arguments[0].as_str().is_ok_and(|name| self.may_set_within_attempt(name));
+        match source_of(function).or(is_undone_by_rerun.then_some(Source::Definitions)) {
             Some(source) => self.transaction().observe(source).await?,
             None => {
                 self.make_final().await?;

@@ -37,7 +37,7 @@ impl Session {
         }
         let may_commit =
             caller == Caller::Procedure || (caller == Caller::Client && !self.block.is_in_block());
-        // These do nothing but run other statements, so they can be on the fast path.
+        // These run other statements, or do what a second run takes back. So they can be on the fast path.
         match (&prepared.action, node) {
             (Action::Call(procedure, inputs), _) => {
                 let inputs = self.evaluate_all(inputs, arguments).await?;
@@ -63,6 +63,7 @@ impl Session {
             {
                 return self.run_prepared(execute, Some(explain), arguments, sink, caller).await;
             }
+            (_, NodeEnum::VariableSetStmt(set)) => return self.run_set(set).await,
             (_, NodeEnum::VariableShowStmt(show)) => return self.show(&show.name, sink).await,
             (_, NodeEnum::NotifyStmt(notify)) => {
                 self.refuse_on_standby("NOTIFY")?;
@@ -85,7 +86,6 @@ impl Session {
             self.begin_query(&prepared.parsed).await?;
         }
         match node {
-            NodeEnum::VariableSetStmt(set) => self.run_set(set).await,
             NodeEnum::CreateTableAsStmt(create) if let Action::Fill(..) = prepared.action => {
                 let fill = async |it: &mut Session| it.fill(prepared, create, arguments).await;
                 self.audit_definition(node, prepared.parsed.text(), fill).await
@@ -499,8 +499,8 @@ fn changes_connection(node: &NodeEnum) -> bool {
 }
 
 fn leaves_no_trace(node: &NodeEnum) -> bool {
-    use NodeEnum::{DeclareCursorStmt, FetchStmt, LockStmt, VariableSetStmt};
-    matches!(node, VariableSetStmt(_) | DeclareCursorStmt(_) | FetchStmt(_) | LockStmt(_))
+    use NodeEnum::{DeclareCursorStmt, FetchStmt, LockStmt};
+    matches!(node, DeclareCursorStmt(_) | FetchStmt(_) | LockStmt(_))
 }
 
 /// What to call a statement that is refused before anyone has looked at it.

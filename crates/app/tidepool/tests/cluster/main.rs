@@ -99,6 +99,7 @@ mod queues;
 mod ranked_draws;
 mod read_only;
 mod refusals;
+mod repeated_increments;
 mod replaced_rows;
 mod reruns;
 mod returning_stores;

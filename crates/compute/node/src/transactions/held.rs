@@ -72,7 +72,9 @@ impl HeldRows {
     ) {
         self.has_booked = true;
         let held = self.rows.entry(row).or_insert(Held::at(location));
-        (held.location, held.booking) = (location, Some(Box::new((increment, place))));
+        held.location = location;
+        // After an eviction, others need only fit beside the first of a row.
+        held.booking.get_or_insert_with(|| Box::new((increment, place)));
     }
 
     /// Whether it has ever done that.

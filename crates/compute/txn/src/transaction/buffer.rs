@@ -10,6 +10,7 @@ use tidepool_base::{Change, Edit, Edits, Key, KeyRange, Row, Timestamp, Transact
 
 use super::events::Events;
 use super::forwarding::{forward_bytes, forward_key};
+use super::increments::Additions;
 use super::uses::Uses;
 pub(super) use crate::intent::Step;
 use crate::intent::{Intent, Undone, WriterId};
@@ -71,8 +72,7 @@ pub(super) struct Slot {
     pub is_read: bool,
     /// It was locked at the head of a queue, where other takers pass it without asking.
     pub is_taken: bool,
-    /// How many of its increments may overlap with those of open transactions: none, or all.
-    pub deferred_increments: u8,
+    pub additions: Additions,
     pub uses: Uses,
     /// What a speculating transaction has taken for granted about the key.
     pub premise: Option<Premise>,
@@ -100,7 +100,12 @@ impl Slot {
     }
 
     pub fn is_deferred(&self) -> bool {
-        self.deferred_increments > 0
+        self.additions.are_deferred
+    }
+
+    /// Whether its row's owner has admitted an increment of it, or booked one. The undoing of a further one may have left no write.
+    pub fn is_reserved(&self) -> bool {
+        self.is_increment() && self.premise.is_none() || self.additions.follow_reservation
     }
 
     pub fn was_rebased_after(&self, moment: Option<Timestamp>) -> bool {
@@ -281,7 +286,7 @@ impl Buffer {
             is_known_present: false,
             is_read: false,
             is_taken: false,
-            deferred_increments: 0,
+            additions: Additions::default(),
             uses: Uses::default(),
             premise: None,
             required_at: 0,
@@ -412,6 +417,7 @@ impl Buffer {
     pub fn forget_lock(&mut self, position: usize) {
         self.edit(position, |slot| {
             (slot.requested_at, slot.mode, slot.committed) = (None, None, None);
+            slot.additions = Additions::default();
             (slot.is_known_present, slot.is_read, slot.is_taken, slot.uses) = Default::default();
         });
     }

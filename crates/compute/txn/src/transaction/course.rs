@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
-use tidepool_base::{Increment, Shortcut, TreeId, mark};
+use tidepool_base::{Change, Edits, Increment, Shortcut, TreeId, mark};
 use tokio::time::Instant;
 
 use super::buffer::Slot;
@@ -119,8 +119,8 @@ pub(super) struct Watch {
     course: Course,
     needs_steps: bool,
     has_drawn_before: bool,
-    /// The increments that it has made ahead of their statements, the next one last.
-    ahead: Vec<Step>,
+    /// The increments that it has made ahead of their statements, the next one last. Each has what was added to its row before.
+    ahead: Vec<(Step, Edits)>,
 }
 
 pub(super) enum Way {
@@ -225,6 +225,15 @@ impl State {
         }
     }
 
+    /// What its statements so far have added to a row that the next is about to.
+    pub(super) fn added_by_statements(&self, row: &RowKey) -> Edits {
+        let next_ahead = self.attempt.rank_notes.watch.as_ref().and_then(|it| it.ahead.last());
+        match (next_ahead, self.buffer.find(row).and_then(Slot::newest)) {
+            (Some((_, edits)), _) | (None, Some((_, Change::Edit(edits)))) => edits.clone(),
+            _ => Edits::new(),
+        }
+    }
+
     /// Comes first in an increment, and says whether that is all there is to it.
     pub(super) fn follow_course(
         &mut self,
@@ -238,7 +247,7 @@ impl State {
             return Ok(false);
         }
         let step = Step::Increment { row: row.clone(), increment: increment.clone(), is_declared };
-        if is_ahead && watch.ahead.pop_if(|it| *it == step).is_none() {
+        if is_ahead && watch.ahead.pop_if(|it| it.0 == step).is_none() {
             mark!(run_leaves_its_course);
             return Err(*self.failure.get_or_insert(EngineError::Rerun));
         }
@@ -310,24 +319,24 @@ impl Transaction {
     }
 
     /// Assumes them all, ahead of their statements. Says whether it can rank with them.
-    pub(super) async fn step_ahead(&self, mut steps: Vec<Step>) -> bool {
+    pub(super) async fn step_ahead(&self, steps: Vec<Step>) -> bool {
         mark!(steps_are_taken_ahead);
         let watch = self.state().attempt.rank_notes.watch.take();
         // No request may be made for them, since it could wait out of the program's order.
         self.state().attempt.premises.ranking = Ranking::Dry;
-        let mut are_assumed = true;
+        let (mut are_assumed, mut ahead) = (true, Vec::new());
         for step in &steps {
             are_assumed &= match step {
                 Step::Increment { row, increment, is_declared } => {
+                    ahead.push((step.clone(), self.state().added_by_statements(row)));
                     self.increment(row, increment.clone(), *is_declared).await == Ok(true)
                 }
                 Step::Require(row) => self.require_at_once(row, None) == Ok(Some(true)),
             };
         }
-        steps.retain(|it| matches!(it, Step::Increment { .. }));
-        steps.reverse();
+        ahead.reverse();
         let state = &mut *self.state();
-        state.attempt.rank_notes.watch = watch.map(|it| Box::new(Watch { ahead: steps, ..*it }));
+        state.attempt.rank_notes.watch = watch.map(|it| Box::new(Watch { ahead, ..*it }));
         state.attempt.premises.ranking = Ranking::None;
         are_assumed && state.is_fit_to_rank(&*self.0.engine)
     }

@@ -86,11 +86,9 @@ impl Transaction {
     ) -> std::result::Result<bool, E> {
         // Those who shared the row with it could commit first, and by later definitions.
         self.expect_commit(false);
-        let added = || match self.state().buffer.find(row)?.newest()? {
-            (step, Change::Edit(edits)) => Some((*step, edits.clone())),
-            _ => None,
-        };
-        let (earlier, mut if_narrow) = (added().unwrap_or_default().1, increment.clone());
+        let (earlier, mut if_narrow) = (self.state().added_by_statements(row), increment.clone());
+        let mut all = earlier.clone();
+        increment.edits.iter().for_each(|edit| edit.append_to(&mut all));
         let width = Guard::NoWiderThan { bytes: WIDEST_UNLOGGED_BYTES };
         if_narrow.guards.extend(expects_event.then_some(width));
         let is_narrow = self.increment(row, if_narrow, is_declared).await?;
@@ -99,7 +97,8 @@ impl Transaction {
         if !is_narrow && (!may_lock || !self.increment(row, increment, false).await?) {
             return Ok(false);
         }
-        let (step, all) = added().expect("the row was just incremented");
+        // Its write may have been made ahead of earlier statements (`course.rs`).
+        let step = self.state().buffer.take_step();
         if let Some((subject, body)) = describe(earlier, all).await? {
             let event = RecordedEvent { step, subject: Some(subject), body, incremented: None };
             self.usable_state()?.buffer.events.keep_waiting(row, event);

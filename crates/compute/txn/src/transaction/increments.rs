@@ -1,4 +1,9 @@
 //! Adding to a row without locking it: which increments may overlap, and what the transaction has reserved.
+//!
+//! A further increment of a row joins the slot's premise, if the last is still only assumed. Otherwise, if it is lazy or deferred, it gets a
+//! reservation or a booking of its own. Such a reservation is always a shared one, since the first decides whom the row is kept from.
+
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidepool_base::{Change, Edits, Increment, Shortcut, TreeId, mark, planted};
@@ -8,7 +13,17 @@ use super::{Isolation, Result, Source, State, Transaction};
 use crate::{LockMode, Premise, Reply, Request, RowKey};
 
 /// The row's owner keeps each reservation apart, so a transaction that goes on adding to one row locks it.
-const MOST_DEFERRED_INCREMENTS: u8 = 250;
+const MOST_INCREMENTS_OF_ROW: u8 = 250;
+
+/// Of a slot that is an increment.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Additions {
+    count: u8,
+    /// Whether they may overlap with those of open transactions. That is so of none, or all.
+    pub are_deferred: bool,
+    /// The slot's premise, if it has one, is only for those that came after a reservation.
+    pub follow_reservation: bool,
+}
 
 /// The setting `tidepool.increments`: which increments of one row may overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -111,16 +126,13 @@ impl Transaction {
         let is_last = std::mem::take(&mut self.state().attempt.is_commit_next);
         self.settle_earlier_requirement(row).await?;
         let is_deferred = self.state().escrow.defers(is_declared);
-        let may_add_to = |slot: &Slot| {
-            is_deferred
-                && slot.is_increment()
-                && (1..MOST_DEFERRED_INCREMENTS).contains(&slot.deferred_increments)
-        };
-        if is_deferred && self.state().buffer.find(row).is_some_and(may_add_to) {
+        if self.state().join_premise(row, &increment, is_deferred)? {
+            return Ok(true);
+        } else if is_deferred && self.state().buffer.find(row).is_some_and(Slot::is_deferred) {
             // A slot has room for one premise.
             self.observe(Source::Rows).await?;
         }
-        let (position, mut edits) = {
+        let (position, edits, is_further) = {
             let mut state = self.usable_state()?;
             let is_wanted = is_deferred || Shortcut::Escrow.is_on();
             if !is_wanted || !state.may_escrow() || state.awaited.has_any_in(row.tree) {
@@ -130,45 +142,58 @@ impl Transaction {
                 state.turns.note_increment(row.tree);
             }
             let position = state.buffer.touch(row)?;
-            let slot = state.buffer.slot(position);
-            let (earlier, count) = match slot.newest() {
+            let slot = &state.buffer.slots()[position];
+            let (mut edits, count) = match slot.newest() {
                 _ if slot.mode > Some(LockMode::KeyShare) => return Ok(false),
                 None => (Edits::new(), 0),
-                Some((_, Change::Edit(edits))) if may_add_to(slot) => {
-                    (edits.clone(), slot.deferred_increments)
+                Some((_, Change::Edit(edits)))
+                    if state.may_reserve_again(slot, &increment, is_deferred)
+                        && !edits.iter().any(|it| it.overwrites_what_matters_to(&increment)) =>
+                {
+                    (edits.clone(), slot.additions.count)
                 }
                 Some(_) => return Ok(false),
             };
-            slot.deferred_increments = count + u8::from(is_deferred);
+            increment.edits.iter().for_each(|edit| edit.append_to(&mut edits));
+            mark!(row_is_reserved_again, count > 0 && !is_deferred);
+            state.buffer.slot(position).additions = Additions {
+                count: count + 1,
+                are_deferred: is_deferred,
+                follow_reservation: count > 0,
+            };
             if is_deferred {
                 state.escrow.note_deferred(row.tree);
                 // In a run that has inherited it, its reservation might have to become a lock.
                 state.attempt.waits.note_unrepeatable();
             }
-            if count == 0
-                && state.may_assume_rows()
-                && !state.is_suspect(row)
-                && !state.attempt.inheritance.would_count_twice(row)
-            {
-                let change = Change::Edit(increment.edits.clone());
+            if state.may_assume_increment(row) {
                 state.note_increment(row, &increment, is_declared);
                 state.assume(position, Premise::escrow(increment));
-                return state.write(position, change).map(|()| true);
+                return state.write(position, Change::Edit(edits)).map(|()| true);
             }
             state.note_requested(position);
-            (position, earlier)
+            (position, edits, count > 0)
         };
-        increment.edits.iter().for_each(|edit| edit.append_to(&mut edits));
         mark!(last_increment_shares_its_row, is_last && !is_deferred);
         let is_exclusive = !is_deferred && !is_last;
-        let is_lazy = !is_deferred
-            && (is_exclusive || self.state().turns.are_lacking())
-            && self.state().may_book();
+        if is_further {
+            // That may take its turns.
+            self.observe(Source::Rows).await?;
+        }
+        let is_lazy = match is_further {
+            true => self.state().turns.booking_of(row).is_some(),
+            false => {
+                !is_deferred
+                    && (is_exclusive || self.state().turns.are_lacking())
+                    && self.state().may_book()
+            }
+        };
         let reserve = if is_lazy {
             self.observe(Source::Rows).await?;
-            let premise = self.state().turns.premise(increment.into(), true);
+            let premise = self.state().turns.premise(increment.into(), !is_further);
             Request::Acquire(vec![(row.clone(), LockMode::NoKeyUpdate, premise)])
         } else {
+            let is_exclusive = is_exclusive && !is_further;
             Request::Reserve { row: row.clone(), increment, is_exclusive }
         };
         match Box::pin(self.request(reserve)).await? {
@@ -183,7 +208,82 @@ impl Transaction {
     }
 }
 
+impl Slot {
+    fn takes_more(&self, is_deferred: bool) -> bool {
+        self.is_increment()
+            && self.is_deferred() == is_deferred
+            && self.additions.count < MOST_INCREMENTS_OF_ROW
+            && (is_deferred || Shortcut::OtherIncrements.is_on())
+    }
+}
+
 impl State {
+    fn may_assume_increment(&self, row: &RowKey) -> bool {
+        self.may_assume_rows()
+            && !self.is_suspect(row)
+            && !self.attempt.inheritance.would_count_twice(row)
+    }
+
+    /// Makes one premise of this increment and the row's last, if that is only assumed. Says whether it has.
+    #[inline]
+    fn join_premise(&mut self, row: &RowKey, next: &Increment, is_deferred: bool) -> Result<bool> {
+        let Some(position) = self.buffer.position(row) else { return Ok(false) };
+        let slot = &self.buffer.slots()[position];
+        let (Some(Premise::Allows { increment, .. }), Some((step, Change::Edit(edits)))) =
+            (&slot.premise, slot.newest())
+        else {
+            return Ok(false);
+        };
+        // A rollback to a savepoint between them would leave a reservation of another amount than is added.
+        let may_join = slot.takes_more(is_deferred)
+            && !self.savepoints.any_within(*step, self.buffer.now())
+            && self.failure.is_none()
+            && self.may_escrow()
+            && self.may_assume_increment(row)
+            && !edits.iter().any(|it| it.overwrites_what_matters_to(next));
+        let fits_booking =
+            |both: &Increment| self.turns.booking_of(row).is_none_or(|it| it.then(both).is_some());
+        let Some(both) = may_join.then(|| increment.then(next)).flatten().filter(fits_booking)
+        else {
+            return Ok(false);
+        };
+        mark!(increments_of_row_are_joined);
+        let mut edits = edits.clone();
+        next.edits.iter().for_each(|edit| edit.append_to(&mut edits));
+        let slot = self.buffer.slot(position);
+        slot.premise = Some(Premise::escrow(both));
+        slot.additions.count += 1;
+        self.end_foresight();
+        self.write(position, Change::Edit(edits)).map(|()| true)
+    }
+
+    /// Otherwise the row is locked, which costs no more where it is the transaction's alone, and spares later requests.
+    fn may_reserve_again(&self, slot: &Slot, next: &Increment, is_deferred: bool) -> bool {
+        (is_deferred || self.escrow.is_lazy())
+            && slot.premise.is_none()
+            && slot.takes_more(is_deferred)
+            && (self.turns.booking_of(&slot.row))
+                .is_none_or(|it| self.keeps_locks_until_turns() && it.then(next).is_some())
+    }
+
+    /// What is asked for an assumed increment of a row that has been reserved or booked before.
+    pub(super) fn further_need(
+        &self,
+        row: &RowKey,
+        increment: &Arc<Increment>,
+        may_book: bool,
+    ) -> Premise {
+        match self.turns.booking_of(row) {
+            Some(_) if may_book && self.keeps_locks_until_turns() => {
+                self.turns.premise(increment.clone(), false)
+            }
+            // Asking for that takes the turns first.
+            booking => {
+                Premise::Allows { increment: increment.clone(), is_exclusive: booking.is_some() }
+            }
+        }
+    }
+
     pub(super) fn shares_rows(&self) -> bool {
         self.escrow.has_deferred() || self.turns.are_lacking()
     }

@@ -50,7 +50,7 @@ impl Inheritance {
     }
 
     pub fn note_reservations(&mut self, slots: &[Slot]) {
-        let reserved = slots.iter().filter(|slot| slot.is_increment() && slot.premise.is_none());
+        let reserved = slots.iter().filter(|slot| slot.is_reserved());
         self.reserved_before.extend(reserved.map(|slot| slot.row.clone()));
     }
 

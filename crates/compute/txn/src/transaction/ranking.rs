@@ -79,8 +79,7 @@ impl State {
 
     /// The rows that a second run would have to share, if it kept this one's locks.
     pub(super) fn shared_rows(&self) -> Option<Vec<RowKey>> {
-        let is_reserved = |slot: &&Slot| slot.is_increment() && slot.premise.is_none();
-        let reserved = self.buffer.slots().iter().filter(is_reserved);
+        let reserved = self.buffer.slots().iter().filter(|slot| slot.is_reserved());
         self.attempt.rank_notes.has_shared.then(|| reserved.map(|it| it.row.clone()).collect())
     }
 }

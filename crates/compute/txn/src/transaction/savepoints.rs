@@ -164,7 +164,7 @@ impl Transaction {
             }
             buffer.events.undo(step);
             unlocked.extend(positions.into_iter().filter_map(|it| buffer.undo(it, step)));
-            turns.forget_undone(buffer);
+            turns.forget_undone(buffer, step);
             while let Some((_, position, before)) = savepoints.upgrades.pop_if(|it| it.0 >= step) {
                 let slot = buffer.slot(position);
                 // A write from before the savepoint may have had its lock only after it.

@@ -228,6 +228,9 @@ impl State {
                 Some(Premise::Present) => {
                     return (slot.row.clone(), LockMode::KeyShare, Premise::Present);
                 }
+                Some(Premise::Allows { increment, .. }) if slot.is_reserved() => {
+                    self.further_need(&slot.row, increment, may_book)
+                }
                 Some(Premise::Allows { increment, .. }) if may_book && is_exclusive => {
                     self.turns.premise(increment.clone(), std::mem::take(&mut is_first))
                 }

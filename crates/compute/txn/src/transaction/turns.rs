@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use tidepool_base::{Edit, Increment, Timestamp, TreeId, mark, planted};
 
-use super::buffer::Buffer;
+use super::buffer::{Buffer, Step};
 use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
 use super::gate::DefinitionsMark;
 use super::{Result, State, Transaction};
@@ -97,6 +97,8 @@ enum Share {
 pub(super) struct Turns {
     /// The rows that it does not have to itself, in the order of their statements.
     booked: Vec<(Booking, Share)>,
+    /// For each further booking of such a row: its step, and what was booked there before.
+    further: Vec<(Step, RowKey, Arc<Increment>)>,
     has_ever_booked: bool,
     /// As its engine has said, with [`Reply::DispensedInTurn`].
     has_rank: bool,
@@ -146,8 +148,32 @@ impl Turns {
     }
 
     /// Comes after a rollback to a savepoint.
-    pub fn forget_undone(&mut self, buffer: &Buffer) {
+    pub fn forget_undone(&mut self, buffer: &Buffer, from: Step) {
+        while let Some((_, row, before)) = self.further.pop_if(|it| it.0 >= from) {
+            self.mere_booking(&row).into_iter().for_each(|it| it.increment = before.clone());
+        }
         self.booked.retain(|(it, _)| buffer.find(&it.row).is_some_and(|it| it.newest().is_some()));
+    }
+
+    /// All that it has added to a row of which it has no share yet.
+    pub fn booking_of(&self, row: &RowKey) -> Option<&Increment> {
+        let booked = self.booked.iter().find(|it| it.1 == Share::None && it.0.row == *row);
+        booked.map(|it| &*it.0.increment)
+    }
+
+    fn mere_booking(&mut self, row: &RowKey) -> Option<&mut Booking> {
+        let booked = self.booked.iter_mut().find(|it| it.1 == Share::None && it.0.row == *row);
+        booked.map(|it| &mut it.0)
+    }
+
+    /// A row has one turn, at the place of its first booking.
+    fn add_booking(&mut self, booking: Booking, buffer: &mut Buffer) {
+        let Some(first) = self.mere_booking(&booking.row) else {
+            return self.booked.push((booking, Share::None));
+        };
+        let both = first.increment.then(&booking.increment).expect("that was tried before");
+        let before = std::mem::replace(&mut first.increment, both.into());
+        self.further.push((buffer.take_step(), booking.row, before));
     }
 
     fn has(&self, share: Share) -> bool {
@@ -245,7 +271,7 @@ impl State {
     /// Takes what concerns its turns out of a reply.
     #[inline]
     pub(super) fn note_turns_in(&mut self, reply: Reply) -> Reply {
-        let State { turns, attempt, .. } = self;
+        let State { turns, attempt, buffer, .. } = self;
         match reply {
             Reply::Booked(rows, bookings) => {
                 mark!(increment_is_booked);
@@ -255,7 +281,7 @@ impl State {
                     turns.has_used_definitions = attempt.premises.schema().is_some();
                 }
                 turns.has_ever_booked = true;
-                turns.booked.extend(bookings.into_iter().map(|it| (it, Share::None)));
+                bookings.into_iter().for_each(|it| turns.add_booking(it, buffer));
                 Reply::Locked(rows)
             }
             Reply::DispensedInTurn(dispensed) => {
@@ -334,6 +360,7 @@ impl Transaction {
             }
         };
         mark!(turns_are_taken);
+        self.state().turns.further.clear();
         let booked = std::mem::take(&mut self.state().turns.booked);
         for ((booking, _), locked) in booked.iter().zip(answers) {
             let Booking { row, since, .. } = booking;

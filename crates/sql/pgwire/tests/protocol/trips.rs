@@ -77,3 +77,28 @@ fn a_load_that_drops_its_own_duplicates_takes_its_keys_in_batches() {
     let requests = requests(&[load]);
     assert!(requests < 40, "{requests}");
 }
+
+#[test]
+fn what_a_second_run_takes_back_costs_no_request() {
+    const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    const RECORD: &str = "INSERT INTO log VALUES (#)";
+    for other in [
+        "SELECT set_config('app.teller', '#', true)",
+        "SELECT set_config('search_path', 'public', true), set_config('role', 'tidepool', true)",
+        "SELECT current_setting('timezone'), gen_random_uuid(), 1",
+        "SET LOCAL app.teller = #",
+        "SET application_name = 'teller'",
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+        "SAVEPOINT s",
+        "SAVEPOINT s; RELEASE s",
+        "NOTIFY news",
+        "SELECT pg_notify('news', '#')",
+        ADD,
+    ] {
+        let pipeline = format!("BEGIN; {other}; {ADD}; {other}; {RECORD}; {other}; COMMIT");
+        assert_eq!(requests(&[&pipeline]), 1, "{other}");
+    }
+    let limit = "SELECT set_config('lock_timeout', '1min', true)";
+    assert_eq!(requests(&[&format!("{limit}; {ADD}; {RECORD}")]), 1);
+    assert_eq!(requests(&[&format!("BEGIN; {ADD}; {RECORD}; COMMIT AND CHAIN; COMMIT")]), 1);
+}

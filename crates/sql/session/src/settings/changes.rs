@@ -39,6 +39,21 @@ impl Reach {
 }
 
 impl Session {
+    /// Whether the attempt may go on past a change of this setting. A second run gets back the value of any. But some say how
+    /// locks are taken or for how long, and a lock that was put off must be taken on the terms of its own statement.
+    pub(crate) fn may_set_within_attempt(&self, name: &str) -> bool {
+        let is = |other: &str| name.eq_ignore_ascii_case(other);
+        if is("lock_timeout") {
+            // No lock has been put off, and nothing will bring back the old limit before the transaction ends.
+            return self.transaction.as_ref().is_none_or(|it| !it.is_unverified())
+                && self.subtransactions.is_empty()
+                && !self.calls.is_restricted();
+        }
+        // The connection has decoded input that a second run would not decode again.
+        !["statement_timeout", "transaction_timeout", "client_encoding"].into_iter().any(is)
+            && !name.split_once('.').is_some_and(|(prefix, _)| definitions::is_ours(prefix))
+    }
+
     /// Changes a setting, or with no value resets it.
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         let (key, definition) = (name.to_ascii_lowercase(), definitions::find(name)?);
@@ -86,7 +101,9 @@ impl Session {
             }
             self.check_room_for(|| key.len())?;
             // As in PostgreSQL, a name that was once set stays known, and empty.
-            self.settings.initial.insert(key.as_str().into(), "".into());
+            let name = Rc::<str>::from(key.as_str());
+            self.settings.initial.insert(name.clone(), "".into());
+            self.settings.recent_names.push(name);
         }
         let (reach, Layers { session, local }) = (Reach::of(&key), self.settings.edit());
         if is_local {

@@ -57,6 +57,8 @@ pub(crate) struct Settings {
     before: Option<Layers>,
     /// What RESET goes back to: the database's, the role's and the startup packet's.
     initial: Values,
+    /// The application's own names that have joined those since the rerun point.
+    recent_names: Vec<Rc<str>>,
     /// Why stored settings no longer apply, until the client is told.
     stale: Vec<tidepool_types::SqlError>,
     /// What the client was last told, and whether that may be out of date.
@@ -114,6 +116,7 @@ impl Settings {
             layers: Layers::default(),
             before: None,
             initial: Values::new(),
+            recent_names: Vec::new(),
             stale: Vec::new(),
             reported: Default::default(),
             may_have_changed: true,
@@ -460,12 +463,14 @@ impl Restore for Settings {
 
     fn mark(&mut self) -> Self::Mark {
         self.recent_reports.clear();
+        self.recent_names.clear();
         (self.layers.clone(), self.before.clone())
     }
 
     /// Later reports were taken back along with the other output, and must be made again.
     async fn restore(&mut self, mark: &Self::Mark) {
         (self.layers, self.before) = mark.clone();
+        self.recent_names.drain(..).for_each(|name| _ = self.initial.remove(&name));
         while let Some((position, earlier)) = self.recent_reports.pop() {
             (self.reported[position], self.may_have_changed) = (earlier, true);
         }

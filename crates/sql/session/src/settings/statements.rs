@@ -2,6 +2,7 @@
 
 use tidepool_query::ast::{self, VariableSetKind, a_const::Val};
 use tidepool_query::{Host, NodeEnum};
+use tidepool_txn::Source;
 use tidepool_types::{Result, SqlError, Value, bail, quote_identifier};
 
 use super::{columns_of, definitions};
@@ -11,6 +12,13 @@ use crate::{Outcome, Session, Severity};
 
 impl Session {
     pub(crate) async fn run_set(&mut self, set: &ast::VariableSetStmt) -> Result<Outcome> {
+        let is_wide =
+            set.kind() == VariableSetKind::VarResetAll || set.name == "TRANSACTION SNAPSHOT";
+        if is_wide || !self.may_set_within_attempt(&set.name) {
+            self.make_final().await?;
+        } else if let Some(transaction) = &self.transaction {
+            transaction.observe(Source::Definitions).await?;
+        }
         // It has no plan, so nothing else has looked for news of roles since it was prepared.
         self.catalog_session().current().await?;
         let command = match set.name.as_str() {

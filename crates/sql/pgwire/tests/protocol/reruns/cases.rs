@@ -186,7 +186,13 @@ impl Feature {
                 &[&["NOTIFY news, '#'"], &["SELECT pg_notify('news', '#')"], &["LISTEN more"]]
             }
             Feature::Ddl => &[&["CREATE TABLE made# AS SELECT sum(n) FROM own"]],
-            Feature::Setting => &[&["SELECT zone()"], &["SET application_name = 'a#'"]],
+            Feature::Setting => &[
+                &["SELECT zone()"],
+                &["SET application_name = 'a#'"],
+                &[
+                    "SELECT set_config('timezone', 'Asia/Tokyo', current_setting('timezone') <> 'UTC')",
+                ],
+            ],
         }
     }
 }
