@@ -52,6 +52,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Splitting a busy tail ahead of its rows](splitting-tails-ahead.md)
 - [Making ordered ids cheap](drawing-early.md)
 - [Ids are ordered where they are drawn](ranked-draws.md)
+- [Increments beside triggers and policies](increments-beside-triggers.md)
 - [A request tells its own course](courses.md)
 - [Retiring empty leaves](retiring-empty-leaves.md)
 - [Merging sparse leaves](merging-leaves.md)

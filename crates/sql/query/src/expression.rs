@@ -11,7 +11,7 @@ use tidepool_types::{CastContext, Context, Result, Type, Value, Volatility};
 use crate::bind::{Binder, Clause, Needs, Typed};
 use crate::evaluate::Inputs;
 use crate::execute::evaluate_alone;
-use crate::expr::Expr;
+use crate::expr::{Expr, Operation};
 use crate::node::Node;
 use crate::plan::simplify;
 use crate::{Environment, Execution, Host, Plan, Variables};
@@ -197,6 +197,24 @@ impl Expression {
         Ok((procedure, arguments.collect(), parameters))
     }
 
+    /// Whether it has the same value under any role and search path.
+    pub fn needs_no_scope(&self) -> bool {
+        let looks_up_names = &mut |part: &Expr| match part {
+            Expr::Apply(Operation::Cast(cast), _) => {
+                cast.from.names_objects() || cast.to.names_objects()
+            }
+            Expr::Apply(Operation::Function(it), _) => {
+                it.result.names_objects() || it.arguments.iter().any(Type::names_objects)
+            }
+            _ => false,
+        };
+        self.is_self_contained() && !self.expr.any(looks_up_names)
+    }
+
+    pub(crate) fn into_expr(self) -> Expr {
+        self.expr
+    }
+
     pub(crate) fn of(expr: Expr, data_type: Type) -> Expression {
         let (may_wait, reads_clock) = (expr.may_wait(), expr.reads_clock());
         let guess_habit = expr.reads_tables().then(Arc::default);
@@ -243,9 +261,7 @@ impl Expression {
     /// If it is only a column of its table's row with some casts: those, from the column outward.
     pub fn casts_of(&self, column: u16) -> Option<Vec<&tidepool_types::Cast>> {
         let (mut expr, mut casts) = (&self.expr, Vec::new());
-        while let (Expr::Apply(crate::expr::Operation::Cast(cast), _), [inner]) =
-            (expr, expr.arguments())
-        {
+        while let (Expr::Apply(Operation::Cast(cast), _), [inner]) = (expr, expr.arguments()) {
             casts.insert(0, &**cast);
             expr = inner;
         }
@@ -363,7 +379,7 @@ impl Expression {
         inputs: &[Value],
         context: &Context,
     ) -> Result<Option<Vec<Value>>> {
-        let Expr::Apply(crate::expr::Operation::Function(function), arguments) = &self.expr else {
+        let Expr::Apply(Operation::Function(function), arguments) = &self.expr else {
             return Ok(None);
         };
         let ([Expr::Parameter(first), addition], Some(Value::Array(array))) =

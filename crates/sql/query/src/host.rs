@@ -49,6 +49,7 @@ pub struct Environment {
     /// Without it, a date or time that depends on the settings is read each time that it is used.
     pub reading: Option<Rc<Reading>>,
     pub confinement: Confinement,
+    pub outliner: Option<crate::Outliner>,
 }
 
 /// A built-in that needs the connection or the catalog, such as `current_setting`,
@@ -381,6 +382,11 @@ pub trait Host {
 
     /// Whether `session_replication_role` says that no trigger fires and no foreign key is checked.
     fn is_replica(&self) -> bool {
+        false
+    }
+
+    /// Whether each call of a function is recorded, so that none may be left out.
+    fn audits_calls(&self) -> bool {
         false
     }
 

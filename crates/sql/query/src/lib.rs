@@ -25,6 +25,7 @@ mod later_keyword;
 mod lists;
 mod moments;
 mod node;
+mod outline;
 mod parse;
 mod partitions;
 mod plan;
@@ -53,6 +54,7 @@ pub use host::{
     transition_variable,
 };
 pub use moments::with_local_moments;
+pub use outline::{Outliner, TriggerOutline, TriggerStep};
 pub use parse::{
     Statement, bounded_tokens, check_stack_depth, parse, parse_as, parse_expression,
     parse_type_name, scan_tokens, with_deep_stack,

@@ -373,8 +373,9 @@ impl Plan {
         host.admit(self, parameters).await?;
         let flat = self.flat();
         // A function could run DDL in its midst, and so could a trigger, also one that a cascade fires.
-        let _in_use = (self.program.calls_functions || flat.is_some() && self.writes())
-            .then(|| host.catalog_session().start_using(&self.shared_table_locks));
+        let _in_use = (self.program.calls_functions
+            || (flat.is_some() || self.shortcut.is_some()) && self.writes())
+        .then(|| host.catalog_session().start_using(&self.shared_table_locks));
         if let (Some(shortcut), None) = (&self.shortcut, &self.explain)
             && shortcut
                 .run(host, parameters, first.as_deref_mut().unwrap_or(&mut Vec::new()))

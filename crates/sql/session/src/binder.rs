@@ -80,6 +80,7 @@ impl Binder {
             host_functions,
             reading: None,
             confinement: self.scope.confinement,
+            outliner: Some(crate::routine::outline),
         }
     }
 

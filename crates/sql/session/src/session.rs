@@ -639,6 +639,10 @@ impl Host for Session {
         self.calls.trigger_depth > 0
     }
 
+    fn audits_calls(&self) -> bool {
+        self.settings.audit.as_ref().is_some_and(|it| it.logs_functions())
+    }
+
     fn is_replica(&self) -> bool {
         self.settings.is_replica
     }

@@ -66,3 +66,22 @@ fn no_step_overdraws_in_the_order_of_the_ids() {
         assert!(increments == "deferred" || rows(auditor, overdrawn) == ["0"], "{increments}");
     }
 }
+
+#[test]
+fn the_feed_has_each_step_in_its_place() {
+    let cluster = start("--nodes 3 --threads 1");
+    let client = &mut cluster.connect(0);
+    client.batch_execute(&format!("{BANK}; ALTER TABLE tills REPLICA IDENTITY FULL")).unwrap();
+    rows(client, "SELECT pg_create_logical_replication_slot('books', 'test_decoding')");
+    let [begin, first, second, record, third, commit] = steps([5, -2, 1]);
+    let transfer = [begin, first, second, record, third.clone(), third, commit].join("; ");
+    (0..10).for_each(|_| client.batch_execute(&transfer).unwrap());
+    assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
+    let changes = r"SELECT coalesce(array_to_string(regexp_match(data, 'n\[integer\]:(\d+).*n\[integer\]:(\d+)'), '>'), 'entry')
+        FROM pg_logical_slot_get_changes('books', NULL, NULL) WHERE data LIKE 'table%'";
+    let expected = (0..10).flat_map(|number| {
+        let step = |old, new| format!("{}>{}", 5 * number + old, 5 * number + new);
+        [step(0, 5), step(5, 3), "entry".to_owned(), step(3, 4), step(4, 5)]
+    });
+    assert_eq!(rows(client, changes), Vec::from_iter(expected));
+}

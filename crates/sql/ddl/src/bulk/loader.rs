@@ -65,7 +65,7 @@ impl Loader {
                 duty,
                 Duty::Bounds { .. }
                     | Duty::Checks
-                    | Duty::GeneratedColumns
+                    | Duty::GeneratedColumns { .. }
                     | Duty::Key { .. }
                     | Duty::Parents { is_plain: true, .. }
                     | Duty::FeedEvents

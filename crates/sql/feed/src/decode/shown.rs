@@ -75,6 +75,7 @@ impl Shown {
             host_functions: Rc::new([]),
             reading: None,
             confinement: Default::default(),
+            outliner: None,
         };
         let bind = |text| {
             Expression::for_stored(text, &environment, &table, Purpose::Check, Some(&Type::Bool))

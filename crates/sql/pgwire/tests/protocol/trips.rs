@@ -18,6 +18,10 @@ const SCHEMA: &str = "
 
 /// The most that a run takes once it has formed its habits. `#` stands for the run's number.
 fn requests(queries: &[&str]) -> u64 {
+    requests_beside("", queries)
+}
+
+fn requests_beside(definitions: &str, queries: &[&str]) -> u64 {
     let server = TestServer::start();
     let mut client = server.connect();
     let mut send = |sql: &str| {
@@ -25,6 +29,7 @@ fn requests(queries: &[&str]) -> u64 {
         assert!(lines.iter().all(|line| !line.starts_with("ERROR")), "{sql}: {lines:?}");
     };
     send(SCHEMA);
+    send(definitions);
     let counts = Vec::from_iter((100..140).map(|number| {
         let before = server.ask(MemoryEngine::requests);
         queries.iter().for_each(|sql| send(&sql.replace('#', &number.to_string())));
@@ -101,4 +106,39 @@ fn what_a_second_run_takes_back_costs_no_request() {
     let limit = "SELECT set_config('lock_timeout', '1min', true)";
     assert_eq!(requests(&[&format!("{limit}; {ADD}; {RECORD}")]), 1);
     assert_eq!(requests(&[&format!("BEGIN; {ADD}; {RECORD}; COMMIT AND CHAIN; COMMIT")]), 1);
+}
+
+#[test]
+fn a_table_may_have_whatever_does_not_read_the_sum() {
+    let trigger = |timing: &str, rest: &str, body: &str| {
+        format!(
+            "CREATE TABLE notes (id int);
+            CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {body}; RETURN NEW; END$$;
+            CREATE TRIGGER f {timing} ON t {rest} EXECUTE FUNCTION f()"
+        )
+    };
+    const ROW: &str = "FOR EACH ROW";
+    const READ: &str = "RAISE NOTICE '%', NEW";
+    for definition in [
+        "ALTER TABLE t ADD branch int GENERATED ALWAYS AS (id / 100) STORED".to_owned(),
+        "CREATE ROLE teller; GRANT ALL ON t TO teller; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON t USING (k = current_setting('app.k')::int) WITH CHECK (n < 1000);
+        SET app.k = 1; SET ROLE teller"
+            .to_owned(),
+        trigger("AFTER UPDATE OF at", ROW, READ),
+        trigger("BEFORE TRUNCATE", "", READ),
+        trigger("AFTER UPDATE", "FOR EACH ROW WHEN (OLD.k IS DISTINCT FROM NEW.k)", READ),
+        trigger("AFTER UPDATE", "FOR EACH ROW WHEN (NEW.n < 0)", READ),
+        trigger("BEFORE UPDATE", ROW, "IF NEW.n < 0 THEN RAISE 'overdrawn'; END IF"),
+        trigger(
+            "BEFORE UPDATE",
+            "FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*)",
+            "NEW.at := now()",
+        ),
+        trigger("AFTER UPDATE", ROW, "INSERT INTO notes VALUES (NEW.id)"),
+        trigger("AFTER UPDATE", "", "INSERT INTO notes VALUES (0)"),
+    ] {
+        let add = "UPDATE t SET n = n + 1 WHERE id = 1 AND n + # >= 0";
+        assert_eq!(requests_beside(&definition, &[add]), 1, "{definition}");
+    }
 }

@@ -149,7 +149,11 @@ impl Binder<'_> {
         self.needs.writes = true;
         self.needs.writes_lasting |= !of.table.is_temporary();
         self.refuse_doubtful_rows(&of.table)?;
-        let layout = Arc::new(self.layout(&of.table)?);
+        let mut layout = self.layout(&of.table)?;
+        if matches!(action, Action::Update(_)) {
+            layout.outline_triggers(self.environment);
+        }
+        let layout = Arc::new(layout);
         let mut computed = Vec::new();
         for column in &mut columns {
             self.compute(column, &mut computed);

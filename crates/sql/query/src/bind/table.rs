@@ -312,6 +312,7 @@ impl Binder<'_> {
                 .collect(),
             indexes: self.index_shapes(table)?,
             trigger_conditions: conditions.collect::<Result<_>>()?,
+            outlines: Vec::new(),
             has_stable_trigger: table.triggers.iter().any(|trigger| {
                 let function = self.catalog.function(trigger.function);
                 function.is_some_and(|it| it.volatility != Volatility::Volatile)

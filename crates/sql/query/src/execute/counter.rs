@@ -12,7 +12,7 @@ use tidepool_types::{Comparison, Result, Value};
 
 use crate::expr::{Expr, Operation};
 use crate::node::{Conflict, Kind, Node, TableSlots};
-use crate::plan::IncrementPlan;
+use crate::plan::{IncrementPlan, RowUpdate};
 use crate::{Event, Host, TableLayout, TableWriter};
 
 pub struct Counter {
@@ -59,8 +59,7 @@ impl Counter {
             return None;
         };
         let (of, table) = (&modify.of, &layout.table);
-        let has_triggers = of.table.triggers.iter().any(|it| it.may_fire() && it.on_update);
-        if has_triggers
+        if modify.layout.may_fire_for(Event::Update, &modify.assigned())
             || !(modify.policies.is_empty() && update.shared.is_empty())
             || !layout.is_served_by(&[Event::Update], &modify.assigned(), IncrementPlan::does)
         {
@@ -99,7 +98,9 @@ impl Counter {
         if exprs.iter().any(|it| it.reads(|slot| !of.columns().contains(&slot.0))) {
             return None;
         }
-        let plan = IncrementPlan::new(of, layout, &assignments, &conditions)?;
+        let mut whole = RowUpdate::new(of, assignments, conditions);
+        whole.add_constraints(layout);
+        let plan = IncrementPlan::new(&whole)?;
         let (is_alone, is_deferred) =
             (matches!(node.inputs[0].kind, Kind::Unit), of.table.defers_increments());
         plan.adds().then_some(Counter { arbiter, plan, first_parameter, is_alone, is_deferred })

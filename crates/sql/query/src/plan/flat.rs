@@ -12,7 +12,7 @@ use tidepool_catalog::Table;
 use tidepool_txn::{GuessHabit, WaitPolicy};
 use tidepool_types::{Comparison, Value};
 
-use super::returned::unprojected;
+use super::shortcut::unprojected;
 use crate::execute::{MAX_ASSUMED_ROWS, guess_habit};
 use crate::expr::{Expr, Slot, Slots};
 use crate::node::{Action, Conflict, Kind, Lock, Modify, Node, OnlyRow, Program, Scan, TableSlots};
@@ -242,7 +242,7 @@ fn is_done(duty: Duty) -> bool {
         Duty::Routing { .. }
             | Duty::Bounds { .. }
             | Duty::Checks
-            | Duty::GeneratedColumns
+            | Duty::GeneratedColumns { .. }
             | Duty::Key { .. }
             | Duty::DeferrableKey { .. }
             | Duty::Exclusion { .. }

@@ -17,13 +17,14 @@ use smallvec::SmallVec;
 use tidepool_base::{Amount, Edit, Guard, Increment, Row, Shortcut, mark};
 use tidepool_catalog::Table;
 use tidepool_txn::RowKey;
-use tidepool_types::{Comparison, Context, Result, SqlState, Type, Value};
+use tidepool_types::{Comparison, Context, Result, Type, Value};
 
 use super::branches::{Branch, branches, chooses};
+use super::row_update::RowUpdate;
 use crate::evaluate::Inputs;
-use crate::expr::{Arithmetic, Expr, Operation, Slot};
+use crate::expr::{Arithmetic, Expr, Operation};
 use crate::node::{Lock, Modify, TableSlots};
-use crate::{Duty, Event, Host, TableLayout};
+use crate::{Duty, Event, Host};
 
 /// A leaf doesn't count an edit towards its size until it is pruned.
 pub(super) const MAX_SET_BYTES: usize = 256;
@@ -36,6 +37,8 @@ pub struct IncrementPlan {
     additions: Vec<Vec<Addition>>,
     assignments: Vec<(u16, Expr)>,
     conditions: Vec<Condition>,
+    /// See [`RowUpdate::changing`].
+    changing: Vec<u16>,
     has_choices: bool,
 }
 
@@ -68,6 +71,8 @@ enum Condition {
     Equals { column: u16, value: Expr, or_null: bool },
     /// It reads no column.
     Fixed(Expr),
+    /// The second need not hold if the first does, which reads no column.
+    Either(Expr, Box<Condition>),
 }
 
 impl IncrementPlan {
@@ -78,6 +83,8 @@ impl IncrementPlan {
             Duty::Checks
                 | Duty::FeedEvents
                 | Duty::OwnSession
+                | Duty::GeneratedColumns { changes: false }
+                | Duty::Trigger { fires: false, .. }
                 | Duty::Routing { changes: false }
                 | Duty::Bounds { changes: false }
                 | Duty::Key { changes: false }
@@ -88,81 +95,42 @@ impl IncrementPlan {
         )
     }
 
+    /// The same, for an update that stands in for its triggers too.
+    pub(super) fn does_beside_triggers(duty: Duty) -> bool {
+        Self::does(duty) || matches!(duty, Duty::Trigger { .. })
+    }
+
     /// As a lock's forecast it leaves the writing to the operators, so it need only be right about the new row.
-    fn foresees(duty: Duty) -> bool {
-        Self::does(duty)
-            || matches!(duty, Duty::Trigger { is_before: false, .. } | Duty::ReplicaIdentity)
+    pub fn forecast(modify: &Modify, lock: &Lock) -> Option<IncrementPlan> {
+        let update = RowUpdate::find(modify, lock)?;
+        let foresees =
+            |duty| Self::does_beside_triggers(duty) || matches!(duty, Duty::ReplicaIdentity);
+        modify.layout.is_served_by(&[Event::Update], &update.assigned(), foresees).then_some(())?;
+        IncrementPlan::new(&update)
     }
 
-    pub fn find(
-        modify: &Modify,
-        assignments: &[(u16, Expr)],
-        lock: &Lock,
-    ) -> Option<IncrementPlan> {
-        let (of, only) = (&modify.of, lock.only_row.as_ref()?);
-        if !modify.policies.is_empty()
-            || !modify.layout.is_served_by(&[Event::Update], &modify.assigned(), Self::foresees)
-        {
-            return None;
-        }
-        let is_key = |condition: &Expr| {
-            of.table.key_columns().iter().zip(&only.key).any(|(position, part)| {
-                let column = Expr::Slot(of.column(*position));
-                condition.comparisons().any(|it| it == (&column, Comparison::Equal, part))
-            })
-        };
-        let conditions = lock.recheck.iter().filter(|it| only.index.is_some() || !is_key(it));
-        IncrementPlan::new(of, &modify.layout, assignments, conditions)
-    }
-
-    /// For a row that has been found by its key, and must meet `tests`.
-    pub fn new<'t>(
-        of: &TableSlots,
-        layout: &TableLayout,
-        assignments: &[(u16, Expr)],
-        tests: impl IntoIterator<Item = &'t Expr>,
-    ) -> Option<IncrementPlan> {
-        let table = &layout.table;
-        let is_changed =
-            |column: &u16| assignments.iter().any(|assignment| assignment.0 == *column);
+    /// For a row that has been found by its key.
+    pub fn new(update: &RowUpdate) -> Option<IncrementPlan> {
+        let RowUpdate { of, assignments, tests, checks, changing, after_triggers: _ } = update;
         let (fixed, sums): (Vec<_>, Vec<_>) =
             assignments.iter().cloned().partition(|(_, expr)| is_fixed(expr));
         let additions = sums.iter().map(|(column, expr)| Addition::each_of(*column, expr, of));
         let additions: Vec<_> = additions.collect::<Option<_>>()?;
-        let (mut conditions, mut has_choices) = (Vec::new(), sums.iter().any(|it| chooses(&it.1)));
-        for test in tests {
-            conditions.push(Condition::of(test, of, true)?);
-            has_choices |= chooses(test);
-        }
-        let stored = TableSlots { table: table.clone(), first: Slot(0), partitions: None };
-        let of_domains = layout.domain_checks.iter().filter(|check| is_changed(&check.column));
-        // An increment leaves a number where there was one.
-        let of_domains =
-            of_domains.filter(|check| check.error.state != SqlState::NOT_NULL_VIOLATION);
-        let own = layout.proven_checks.iter().copied().zip(&layout.checks);
-        for (is_proven, expr) in own.chain(of_domains.map(|check| (true, &check.test))) {
-            for part in expr.clone().into_conjuncts() {
-                // What was true when the row was written stays so, unless it reads the clock or a table.
-                let is_settled = is_proven
-                    && !part.calls_reader()
-                    && part.volatility() == tidepool_types::Volatility::Immutable;
-                if !is_settled || part.reads(|slot| is_changed(&(slot.0 as u16))) {
-                    conditions.push(Condition::of(&part, &stored, false)?);
-                }
-            }
-        }
+        let has_choices = sums.iter().map(|it| &it.1).chain(tests).any(chooses);
+        let all = tests.iter().map(|it| (it, true)).chain(checks.iter().map(|it| (it, false)));
+        let conditions: Vec<_> =
+            all.map(|(it, before)| Condition::of(it, of, before)).collect::<Option<_>>()?;
         let is_set = |column: u16| fixed.iter().any(|assignment| assignment.0 == column);
         let of_branches = additions.iter().flatten().flat_map(|it| &it.conditions);
-        if conditions.iter().chain(of_branches).filter_map(Condition::column).any(is_set)
-            || layout.domain_checks.iter().any(|check| is_set(check.column))
-        {
+        if conditions.iter().chain(of_branches).filter_map(Condition::column).any(is_set) {
             return None;
         }
         Some(IncrementPlan {
-            table: table.clone(),
+            table: of.table.clone(),
             additions,
             assignments: fixed,
             conditions,
+            changing: changing.clone(),
             has_choices,
         })
     }
@@ -188,7 +156,9 @@ impl IncrementPlan {
                 Type::Numeric(typmod) => typmod.precision_and_scale().map_or(i32::MAX, |it| it.1),
                 _ => 0,
             };
-            if i32::from(amount.scale()) > scale {
+            if i32::from(amount.scale()) > scale
+                || amount.digits() == 0 && self.changing.contains(&sum.column)
+            {
                 return None;
             }
             increment.edits.push(Edit::Add { column: sum.column, amount });
@@ -215,7 +185,13 @@ impl IncrementPlan {
             sum.guard_steps(-added(sum.column), &inputs, guards)?;
         }
         for condition in self.conditions.iter().chain(chosen.iter().flat_map(|it| &it.conditions)) {
+            let condition = match condition {
+                Condition::Either(excuse, _) if inputs.value(excuse).ok()?.is_true() => continue,
+                Condition::Either(_, other) => other,
+                other => other,
+            };
             match condition {
+                Condition::Either(..) => return None,
                 Condition::Fixed(expr) => {
                     inputs.value(expr).ok().filter(Value::is_true).map(drop)?
                 }
@@ -408,11 +384,17 @@ pub(super) fn is_fixed(expr: &Expr) -> bool {
     expr.is_plain() && expr.slots().is_empty()
 }
 
+/// Whether a row's owner can judge the condition as it stands.
+pub(super) fn is_guard(condition: &Expr, of: &TableSlots) -> bool {
+    Condition::of(condition, of, true).is_some()
+}
+
 impl Condition {
     fn column(&self) -> Option<u16> {
         match self {
             Condition::Compared { sum: Sum { column, .. }, .. }
             | Condition::Equals { column, .. } => Some(*column),
+            Condition::Either(_, other) => other.column(),
             Condition::Fixed(_) => None,
         }
     }
@@ -427,6 +409,14 @@ impl Condition {
         };
         match condition {
             _ if is_fixed(condition) => Some(Condition::Fixed(condition.clone())),
+            Expr::Apply(Operation::Or, parts) => {
+                let (fixed, others): (Vec<_>, Vec<_>) = parts.iter().cloned().partition(is_fixed);
+                let [other] = &others[..] else { return None };
+                Some(Condition::Either(
+                    Operation::Or.of(fixed),
+                    Condition::of(other, of, before)?.into(),
+                ))
+            }
             Expr::Slot(_) => equals(condition, Expr::TRUE, false),
             Expr::Apply(Operation::Not, inner) => {
                 equals(&inner[0], Expr::Constant(false.into()), false)

@@ -15,6 +15,7 @@ use tidepool_txn::WaitPolicy;
 
 use super::shortcut::skip_snapshot;
 
+use crate::Event;
 use crate::expr::Expr;
 use crate::node::{Action, Kind, Node, Program, Scan};
 
@@ -29,7 +30,14 @@ pub(super) fn choose(program: &mut Program, has_subqueries: bool, has_ctes: bool
         });
         if let Kind::Modify(modify) = &node.kind {
             let mut triggers = modify.of.table.triggers.iter();
-            calls_volatile |= triggers.any(|it| it.before && !it.for_each_row && it.may_fire());
+            let is_due = |trigger| match modify.action {
+                Action::Update(_) => {
+                    modify.layout.is_event_of(trigger, Event::Update, &modify.assigned())
+                }
+                _ => true,
+            };
+            calls_volatile |=
+                triggers.any(|it| it.before && !it.for_each_row && it.may_fire() && is_due(it));
             calls_read |= modify.layout.calls_stable();
         }
     });

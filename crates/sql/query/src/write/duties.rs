@@ -20,7 +20,9 @@ pub enum Duty {
     },
     /// NOT NULL, CHECK and domains.
     Checks,
-    GeneratedColumns,
+    GeneratedColumns {
+        changes: bool,
+    },
     /// The primary key, or an index's entries.
     Key {
         changes: bool,
@@ -80,6 +82,7 @@ impl TableLayout {
             proven_checks: _,
             domain_checks: _,
             trigger_conditions: _,
+            outlines: _,
             has_stable_trigger: _,
             published: _,
             // These ask nothing of a write.
@@ -134,6 +137,13 @@ impl TableLayout {
             |columns: &[u16]| is_whole || columns.iter().any(|&it| self.is_set(it, assigned));
         let may_move =
             is_whole || partitions.iter().any(|all| assigned.iter().any(|&it| all.depend_on(it)));
+        // A BEFORE trigger has all computed again, but only a user's function could then give another value.
+        let regenerates = |(column, expr): &(u16, crate::expr::Expr)| {
+            is_whole
+                || assigned.contains(column)
+                || expr.reads(|slot| assigned.contains(&(slot.0 as u16)))
+                || !expr.is_plain() && self.is_set(*column, assigned)
+        };
         let lacks_identity = events.iter().any(|&it| self.check_replica_identity(it).is_err());
         for (is_asked, duty) in [
             (true, Duty::Checks),
@@ -141,7 +151,10 @@ impl TableLayout {
             (partitioning.is_some(), Duty::Routing { changes: may_move }),
             (partition.is_some(), Duty::Bounds { changes: may_move }),
             (primary_key.is_some(), Duty::Key { changes: changes(table.key_columns()) }),
-            (!generated.is_empty(), Duty::GeneratedColumns),
+            (
+                !generated.is_empty(),
+                Duty::GeneratedColumns { changes: generated.iter().any(regenerates) },
+            ),
             (lacks_identity, Duty::ReplicaIdentity),
             (table.is_temporary() || !self.stores_rows_by_itself(), Duty::OwnSession),
         ] {

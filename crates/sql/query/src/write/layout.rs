@@ -35,6 +35,9 @@ pub struct TableLayout {
     pub(crate) proven_checks: Vec<bool>,
     pub(crate) indexes: Vec<IndexShape>,
     pub(crate) trigger_conditions: Vec<Expr>,
+    /// In the same order, if it is an UPDATE's.
+    #[serde(skip)]
+    pub(crate) outlines: Vec<Option<crate::outline::Outline>>,
     /// Whether the function of one of its triggers is STABLE.
     pub(crate) has_stable_trigger: bool,
     /// The foreign keys whose parent this table is, each with its child. As in PostgreSQL they are

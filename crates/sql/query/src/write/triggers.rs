@@ -94,7 +94,7 @@ impl TableLayout {
         self.table.triggers.iter().any(|it| it.may_fire() && self.is_event_of(it, event, assigned))
     }
 
-    pub(super) fn is_event_of(&self, trigger: &Trigger, event: Event, assigned: &[u16]) -> bool {
+    pub(crate) fn is_event_of(&self, trigger: &Trigger, event: Event, assigned: &[u16]) -> bool {
         Occasion { event, old: None, new: None, assigned }.is_event_of(trigger, self)
     }
 
@@ -177,7 +177,7 @@ impl TableLayout {
         Ok(Value::Null)
     }
 
-    pub(super) fn record(&self, row: Option<&[Value]>) -> Value {
+    pub(crate) fn record(&self, row: Option<&[Value]>) -> Value {
         row.map(|row| Value::record(self.row_type.clone(), self.live(row).cloned().collect()))
             .into()
     }

@@ -226,6 +226,7 @@ impl Host for Connection {
             },
             host_functions: Rc::new([CURRENT_SETTING]),
             reading: None,
+            outliner: None,
             confinement: Default::default(),
         }
     }

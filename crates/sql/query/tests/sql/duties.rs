@@ -64,8 +64,8 @@ fn a_duty_about_a_column_says_whether_the_write_changes_it() {
 #[test]
 fn a_generated_key_changes_with_what_it_is_made_of() {
     let schema = "CREATE TABLE t (a int, b int, c int GENERATED ALWAYS AS (a + 1) STORED UNIQUE)";
-    let expected =
-        [true, true, false, true].map(|it| format!("GeneratedColumns, Key {{ changes: {it} }}"));
+    let expected = [true, true, false, true]
+        .map(|it| format!("GeneratedColumns {{ changes: {it} }}, Key {{ changes: {it} }}"));
     assert_eq!(duties(&[schema]), expected);
 }
 

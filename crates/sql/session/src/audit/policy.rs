@@ -132,6 +132,10 @@ pub(crate) struct Policy {
 }
 
 impl Policy {
+    pub fn logs_functions(&self) -> bool {
+        self.classes.include(Class::Function)
+    }
+
     pub fn auditors(&self, catalog: &Catalog) -> Vec<ObjectId> {
         let named = catalog.role_named(&self.role).map(|role| role.id);
         let others = self.known_roles.iter().copied().filter(|&known| Some(known) != named);

@@ -107,6 +107,22 @@ impl Variables for Resolver<'_> {
     }
 }
 
+/// Binds an expression outside any call, to the types that the routine declares.
+pub(super) fn bind_alone(
+    routine: &Routine,
+    expr: &Expr,
+    environment: &Environment,
+    target: Option<&Type>,
+) -> Result<Expression> {
+    let types = Vec::from_iter(routine.variables.iter().map(|it| it.data_type.clone()));
+    let (catalog, namespace) = (&*environment.viewer.catalog, expr.namespace);
+    let (shapes, fields, first_fields) = Default::default();
+    let resolver =
+        Resolver { routine, catalog, namespace, types: &types, shapes, fields, first_fields };
+    let target = target.map(|it| (it, CastContext::Procedural));
+    Expression::new(&expr.syntax.0, environment, &types, Some(&resolver), target)
+}
+
 /// All that EXECUTE sees of a routine: the types and domains of its parameters, the last of which are any transition tables.
 struct DynamicInputs<'a>(&'a Routine, &'a [Type], &'a [Option<tidepool_catalog::ObjectId>]);
 

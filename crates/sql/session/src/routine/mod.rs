@@ -12,6 +12,7 @@ mod domains;
 mod field_types;
 mod frame;
 mod machine;
+mod outline;
 mod program;
 mod raise;
 mod readings;
@@ -31,12 +32,13 @@ pub(crate) use field_types::FieldTypes;
 use frame::Frame;
 pub(crate) use machine::LentLoops;
 use machine::Machine;
+pub(crate) use outline::outline;
 use program::{Operation, Query, Routine};
 pub(crate) use readings::Readings;
 use rustc_hash::FxBuildHasher;
 pub(crate) use suspended::Suspended;
 use tidepool_base::planted;
-use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns};
+use tidepool_catalog::{Catalog, Function, Language, ObjectId, Returns, Table, Trigger};
 use tidepool_query::{Environment, Event, Host, NodeEnum, Precedence, TriggerCall, ast};
 use tidepool_txn::Source;
 use tidepool_types::{Array, RecordType, Result, SqlError, Type, Value, Volatility, bail};
@@ -47,7 +49,7 @@ use crate::statement::Basis;
 /// About as deep as PostgreSQL gets with its default stack.
 const MAX_CALL_DEPTH: u32 = 3000;
 
-/// In the order of the values that [`Session::fire`] passes, after NEW and OLD.
+/// In the order of the values that [`trigger_variables`] gives, which come after NEW and OLD.
 const TRIGGER_VARIABLES: [(&str, Type); 9] = [
     ("tg_name", Type::Name),
     ("tg_when", Type::Text),
@@ -240,31 +242,14 @@ impl Session {
         let function = catalog
             .function(trigger.function)
             .ok_or_else(|| SqlError::internal("no trigger function"))?;
-        let elements: Vec<Value> = trigger.arguments.iter().map(Value::from).collect();
         let firing = Firing { table: table.id, trigger: Some(trigger.id) };
         let (rows, tables) = if table.transition(trigger.id).is_some() {
             ([Value::Null, Value::Null], Some([new, old]))
         } else {
             ([new, old], None)
         };
-        let [new, old] = rows;
-        let mut arguments = vec![
-            new,
-            old,
-            trigger.name.as_str().into(),
-            catalog.timing_of(table, trigger).into(),
-            if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into(),
-            event.name().into(),
-            table.id.0.into(),
-            table.name.as_str().into(),
-            table.name.as_str().into(),
-            catalog.name_of(table.schema).into(),
-            (elements.len() as i64).into(),
-            match elements.is_empty() {
-                true => Value::Null,
-                false => Array::starting_at(0, elements).into(),
-            },
-        ];
+        let variables = trigger_variables(&catalog, table, trigger, event);
+        let mut arguments = Vec::from_iter(rows.into_iter().chain(variables));
         arguments.extend(tables.into_iter().flatten());
         self.calls.trigger_depth += 1;
         // The trigger's author has chosen the function and its arguments.
@@ -433,6 +418,31 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// Those of [`TRIGGER_VARIABLES`], and then `tg_argv`.
+fn trigger_variables(
+    catalog: &Catalog,
+    table: &Table,
+    trigger: &Trigger,
+    event: Event,
+) -> [Value; 10] {
+    let elements: Vec<Value> = trigger.arguments.iter().map(Value::from).collect();
+    [
+        trigger.name.as_str().into(),
+        catalog.timing_of(table, trigger).into(),
+        if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into(),
+        event.name().into(),
+        table.id.0.into(),
+        table.name.as_str().into(),
+        table.name.as_str().into(),
+        catalog.name_of(table.schema).into(),
+        (elements.len() as i64).into(),
+        match elements.is_empty() {
+            true => Value::Null,
+            false => Array::starting_at(0, elements).into(),
+        },
+    ]
 }
 
 fn compile(

@@ -168,7 +168,7 @@ fn is_done_in_pieces(duty: Duty) -> bool {
         Duty::Routing { .. }
             | Duty::Bounds { .. }
             | Duty::Checks
-            | Duty::GeneratedColumns
+            | Duty::GeneratedColumns { .. }
             | Duty::Key { .. }
             | Duty::Parents { .. }
             | Duty::Children { .. }
