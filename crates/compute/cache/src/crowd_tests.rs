@@ -84,8 +84,10 @@ impl Owner {
             count_work();
             match message {
                 Message::Answer(answer) => {
-                    use Outcome::{Booked, Chained, Entered, Granted};
-                    if let Granted(_) | Entered(_) | Chained { .. } | Booked(..) = answer.outcome {
+                    use Outcome::{Booked, Chained, Entered, Granted, Shared};
+                    if let Granted(_) | Shared { .. } | Entered(_) | Chained { .. } | Booked(..) =
+                        answer.outcome
+                    {
                         self.granted.push(answer.transaction);
                     }
                 }

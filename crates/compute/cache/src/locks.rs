@@ -331,7 +331,7 @@ impl LockTable {
             outcome,
             Outcome::Granted(_)
                 | Outcome::Entered(_)
-                | Outcome::Mixed
+                | Outcome::Shared { .. }
                 | Outcome::Chained { .. }
                 | Outcome::Booked(..)
         );

@@ -672,8 +672,12 @@ pub enum Outcome {
     Dated(Timestamp),
     /// `Refused`, to a ranked reservation on a row that others pass along a chain.
     JoinChain,
-    /// A reservation is granted beside one of the other kind ([`Want::may_mix`]). Nothing that was asked for beside it will do.
-    Mixed,
+    /// A shared reservation is granted beside several others, or beside one of the other kind ([`Want::may_mix`]).
+    Shared {
+        crowd: u16,
+        /// Nothing that was asked for beside it will do then.
+        is_mixed: bool,
+    },
     /// A lazy increment has this place in its row's line (`bookings.rs`). The row was last written at that time.
     Booked(Place, Timestamp),
 }

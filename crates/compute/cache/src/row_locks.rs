@@ -21,6 +21,8 @@ use crate::waiters::Waiter;
 
 /// Each takes a round trip at least, and a holder that waits for no one begins its commit in two.
 const REPORTS_UNTIL_STUCK: u32 = 3;
+/// If so many had to take the row one by one, they would make a queue that lasts.
+const MANY_SHARERS: u16 = 8;
 
 /// One grant. A transaction may have several on a key, and can give up each alone.
 #[derive(Debug, Serialize, Deserialize)]
@@ -258,12 +260,16 @@ impl RowLocks {
                     self.has_had_queue && !is_ranked
                         || *is_exclusive && self.writers().next().is_some(),
                 );
-                if may_mix && self.holders.any(|it| it.may_mix && it.is_ranked != is_ranked) {
-                    outcome = Outcome::Mixed;
+                let is_mixed =
+                    may_mix && self.holders.any(|it| it.may_mix && it.is_ranked != is_ranked);
+                let crowd = self.holders.count(|it| it.is_shared).try_into().unwrap_or(u16::MAX);
+                if is_mixed || crowd >= MANY_SHARERS && matches!(outcome, Outcome::Granted(_)) {
+                    outcome = Outcome::Shared { crowd, is_mixed };
                 }
             }
         }
-        holder.is_hastened = !want.is_claim && !matches!(outcome, Outcome::Granted(_));
+        holder.is_hastened =
+            !want.is_claim && !matches!(outcome, Outcome::Granted(_) | Outcome::Shared { .. });
         self.holders.push(holder);
         Some(outcome)
     }

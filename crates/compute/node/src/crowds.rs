@@ -17,7 +17,7 @@ impl Crowds {
         self.0.iter().any(|(crowded, _)| crowded == row)
     }
 
-    /// For each lock that has fetched its row, with how many other writers there were.
+    /// For each lock that has fetched its row or shares it with many, with how many other writers there were.
     pub fn note(&mut self, row: &RowKey, others: u16) {
         match self.0.iter().position(|(crowded, _)| crowded == row) {
             Some(place) if others > 0 => self.0[place].1 = 0,

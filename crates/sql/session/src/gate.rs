@@ -5,6 +5,7 @@
 
 use std::pin::{Pin, pin};
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use tidepool_base::{mark, planted};
 use tidepool_catalog::{Catalog, CatalogSession};
@@ -19,6 +20,9 @@ use crate::Session;
 use crate::attempt::{Attempt, is_fatal};
 use crate::block::Phase;
 use crate::restore::Restore;
+
+/// A run is sent back after 12 round trips, or a tenth of a second. That is little beside this.
+const LONG_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the connection must do about an error.
 #[derive(Debug)]
@@ -114,16 +118,20 @@ impl Session {
 
     /// Call this after each statement. `commits` says that [`Self::sync`] comes next.
     ///
-    /// The wait for a lock that was assumed must count against its own statement's timeout. So under a
+    /// The wait for a lock that was assumed must count against its own statement's timeout. So under a short
     /// timeout only the first statement after the rerun point speculates. Its premises are verified here,
-    /// unless its time also covers the commit.
+    /// unless its time also covers the commit. Under a long one it is sent back from that wait in good time.
     pub async fn end_statement(&mut self, commits: bool) -> Result<()> {
-        if self.settings.statement_timeout.is_some()
+        if let Some(timeout) = self.settings.statement_timeout
             && !(commits && self.block.phase == Phase::Implicit)
             && let Some(transaction) = &self.transaction
             && (transaction.is_speculating() || transaction.is_unverified())
         {
-            self.alarm.watch(Box::pin(transaction.stop_assuming()).as_mut()).await?;
+            if timeout >= LONG_TIMEOUT {
+                transaction.avoid_late_waits();
+            } else {
+                self.alarm.watch(Box::pin(transaction.stop_assuming()).as_mut()).await?;
+            }
         }
         Ok(())
     }

@@ -457,6 +457,25 @@ fn the_wait_for_a_lock_counts_against_its_own_statement() {
 }
 
 #[test]
+fn a_batch_under_a_long_timeout_still_ranks_and_times_out_at_the_statement_that_waits() {
+    let cluster = start("--nodes 3");
+    let [mut client, mut holder, _] = clients(&cluster);
+    run(
+        &mut client,
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0); CREATE TABLE notes (id serial)",
+    );
+    run(&mut client, "INSERT INTO notes DEFAULT VALUES; SET statement_timeout = '1h'");
+    let add = "UPDATE t SET n = n + 1 WHERE id = 1";
+    (0..5).for_each(|_| _ = run(&mut client, &format!("{add}; INSERT INTO notes DEFAULT VALUES")));
+    assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
+
+    run(&mut client, "SET statement_timeout = '3s'");
+    run(&mut holder, "BEGIN; SELECT FROM t FOR UPDATE");
+    let answer = client.extended("SELECT 1").extended(add).extended("SELECT 2").sync().lines();
+    assert_eq!(answer, ["(1)", "SELECT 1", "ERROR 57014"]);
+}
+
+#[test]
 fn each_row_has_the_whole_lock_timeout() {
     let send = |client: &mut RawClient| _ = client.query("UPDATE t SET n = n + 1").send();
     assert_eq!(wait_for_two_rows("SET lock_timeout = 3500", send), ["UPDATE 2"]);

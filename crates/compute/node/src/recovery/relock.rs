@@ -119,7 +119,13 @@ impl Relock {
         match (transactions.get_mut(number).and_then(|it| it.held.get_mut(&row)), outcome) {
             (_, Outcome::TreeDropped | Outcome::PageLost) => {}
             (None, _) if planted!(relock_outlives_transaction) => {}
-            (Some(held), Outcome::Granted(_) | Outcome::Entered(_) | Outcome::Booked(..)) => {
+            (
+                Some(held),
+                Outcome::Granted(_)
+                | Outcome::Shared { .. }
+                | Outcome::Entered(_)
+                | Outcome::Booked(..),
+            ) => {
                 held.location = location;
             }
             (Some(_), outcome) => {

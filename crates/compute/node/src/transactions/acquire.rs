@@ -77,7 +77,7 @@ pub struct Item {
     is_disproved: bool,
     /// If its last grant was [`Outcome::Booked`]: its place, and [`Booking::since`].
     booked: Option<(Place, Timestamp)>,
-    /// Its last grant was [`Outcome::Mixed`].
+    /// Of its last grant: see [`Outcome::Shared`].
     pub is_mixed: bool,
     state: State,
 }
@@ -708,8 +708,9 @@ impl Transaction {
         if !is_mark {
             self.early_stamp.raise_floor(floor.filter(|_| is_brief));
         }
-        self.early_draw
-            .raise_floor(shard, floor.filter(|_| matches!(outcome, Outcome::Granted(_))));
+        let is_plain =
+            matches!(outcome, Outcome::Granted(_) | Outcome::Shared { is_mixed: false, .. });
+        self.early_draw.raise_floor(shard, floor.filter(|_| is_plain));
         let Work::Acquiring(acquisition) = &mut self.work else { unreachable!() };
         self.cost.contended_locks +=
             u64::from(matches!(outcome, Outcome::Chained { .. } | Outcome::Entered(_)));
@@ -725,7 +726,8 @@ impl Transaction {
             (Outcome::Released, _) => item.is_disproved,
             (outcome, _) => matches!(outcome, Outcome::Refused),
         };
-        (item.booked, item.is_mixed) = (None, matches!(outcome, Outcome::Mixed));
+        (item.booked, item.is_mixed) =
+            (None, matches!(outcome, Outcome::Shared { is_mixed: true, .. }));
         let Item { row, want, .. } = &acquisition.items[index];
         let forecast = match &want.premise {
             Premise::Successor { forecast, .. } => forecast.as_deref(),
@@ -761,7 +763,10 @@ impl Transaction {
                 self.handover.enter(shard, self.id.number, (row.clone(), location), unstamped);
                 State::Granted { grant: ticket, location, fetched: None }
             }
-            Outcome::Mixed => State::Granted { grant: ticket, location, fetched: None },
+            Outcome::Shared { crowd, .. } => {
+                shard.crowds.note(row, crowd);
+                State::Granted { grant: ticket, location, fetched: None }
+            }
             Outcome::Booked(place, changed) => {
                 let since = acquisition.began.expect("it has asked").max(changed);
                 acquisition.items[index].booked = Some((place, since));

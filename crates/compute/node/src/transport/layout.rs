@@ -47,6 +47,7 @@ const INSTALLED: u8 = 1;
 const GRANTED: u8 = 2;
 const GRANTED_ROW: u8 = 3;
 const ROW: u8 = 4;
+const SHARED: u8 = 5;
 
 /// What a message is going to touch.
 #[derive(Debug, PartialEq)]
@@ -345,6 +346,7 @@ fn put_answer(answer: &Answer, bytes: &mut Vec<u8>) {
             put!(bytes, [GRANTED_ROW], changed.0.to_le_bytes());
             put_bytes(row, bytes);
         }
+        Outcome::Shared { crowd, is_mixed: false } => put!(bytes, [SHARED], crowd.to_le_bytes()),
         Outcome::Row(Some(row)) => {
             bytes.push(ROW);
             put_bytes(row, bytes);
@@ -535,6 +537,9 @@ impl<'a> Reader<'a> {
                 changed: Timestamp(self.number()?),
                 row: Some(Row::from(self.bytes()?)),
             })),
+            SHARED => {
+                Outcome::Shared { crowd: u16::from_le_bytes(*self.array()?), is_mixed: false }
+            }
             ROW => Outcome::Row(Some(self.bytes()?.into())),
             _ => self.rare()?,
         };

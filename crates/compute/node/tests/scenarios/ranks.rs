@@ -247,3 +247,14 @@ fn call_aside(cluster: &mut Cluster, request: SequenceCall) {
     call(cluster, other, request);
     cluster.end(other);
 }
+
+/// DDL keeps such a row's transfers waiting for their table, and must not leave them in a queue for the row.
+#[test]
+fn a_row_that_many_share_counts_as_crowded() {
+    let cluster = &mut at_rest();
+    let is_crowded_after = |_: &u32| {
+        draw(cluster, 2);
+        cluster.node(2).is_crowded(&key(ACCOUNT))
+    };
+    assert_eq!((0..20).find(is_crowded_after), Some(8));
+}

@@ -220,6 +220,11 @@ impl Transaction {
         self.state().attempt.waits.has_assumed() && self.is_unverified()
     }
 
+    /// Has it sent back from a long wait for what it has assumed, even if that is all it has done.
+    pub fn avoid_late_waits(&self) {
+        self.state().attempt.waits.has_asked = true;
+    }
+
     /// Call this when one of the client's statements has ended.
     pub fn note_answer(&self) {
         let waits = &mut self.state().attempt.waits;
