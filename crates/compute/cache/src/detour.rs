@@ -60,7 +60,11 @@ impl Pool {
             {
                 // A dead heir may have absorbed it, and taken writes to its keys.
                 let range = estate.page.range.clone();
-                return site.ask_for_pending_writes(id.tree, range, Asker::Heir(operation));
+                return site.ask_for_pending_writes(
+                    id.tree,
+                    range,
+                    Asker::Heir(Box::new(operation)),
+                );
             }
             if !planted!(sql_heir_forgets_vacancies) {
                 owned.sharers = Sharers::of_vacancies(site.homes.staying());

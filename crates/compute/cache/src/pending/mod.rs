@@ -68,7 +68,7 @@ pub enum PendingMessage {
 pub enum Asker {
     Load(Box<Loaded>),
     /// A detour, at the leaf that is to absorb its retired page.
-    Heir(Operation),
+    Heir(Box<Operation>),
 }
 
 struct Question {
@@ -381,7 +381,7 @@ impl PageCache {
             Asker::Heir(mut operation) => {
                 let Action::Detour(detour) = &mut operation.action else { unreachable!() };
                 detour.estate_mut().pending = Some(writes);
-                self.dispatch(operation);
+                self.dispatch(*operation);
             }
         }
     }
