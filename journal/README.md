@@ -37,6 +37,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [SKIP LOCKED at the head of a queue](taking-from-a-queue.md)
 - [No slow mode at hot rows](no-slow-mode.md)
 - [A second run guesses again](second-guesses.md)
+- [Neighbours of the tuned transfer](neighbours.md)
 - [A mark says that a row was written under FOR UPDATE](seized-rows.md)
 - [No statement may cost its node the lease](huge-commits.md)
 - [A switch for every shortcut, and the first verdicts](a-switch-for-every-shortcut.md)

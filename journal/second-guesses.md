@@ -53,7 +53,7 @@ All then go through chains, so there a few still slow the rest.
 ## What is left
 
 These still have their rows to themselves: an error that a handler or a savepoint catches, a row that is sought by another unique key and is missing, a commit after a guard has failed behind an earlier increment,
-and a debit that is refused after the draw. In a chain, every failure still makes its followers run again.
+and a debit that is refused after the draw. In a chain, every failure still makes its followers run again. [Most of that](neighbours.md) was mended later.
 
 ## Why it was off
 

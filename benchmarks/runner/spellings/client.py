@@ -26,6 +26,19 @@ def body(design: Design) -> str:
     return "DECLARE answer text; BEGIN\n" + "\n".join(lines) + "\nEND"
 
 
+def chained(texts: list[str]) -> list[str]:
+    """The parts of a WITH, of which each update, and the record, is made only if the last update was."""
+    parts, source = [], ""
+    for number, sql in enumerate(texts):
+        if sql.startswith("UPDATE"):
+            sql += f" AND EXISTS (SELECT FROM {source})" * bool(source) + " RETURNING id" * ("RETURNING" not in sql)
+            source = f"part{number}"
+        elif sql.startswith("INSERT INTO @transfers"):
+            sql = re.sub(r"VALUES \((.*)\)", rf"SELECT \1 FROM {source}", sql)
+        parts.append(sql)
+    return parts
+
+
 class Speller:
     """Writes the statements of one design, in a schema of the run's own."""
 
@@ -52,7 +65,8 @@ class Speller:
         return self.design.settings + [f"SET tidepool.increments = {increments}"] * bool(increments)
 
     def course(self, values: Values) -> Course:
-        course = self.design.course(values, heeds_misses=self.design.style not in ("pipeline", "simple", "with"))
+        heeds_misses = self.design.style not in ("pipeline", "simple", "with") or "chained-parts" in self.design.manners
+        course = self.design.course(values, heeds_misses)
         if values.get("rolls_back"):
             return Course(course.steps, is_refused=course.is_refused)
         return course
@@ -61,7 +75,8 @@ class Speller:
         """The statements that are sent together. One that fails ends its request."""
         style, steps = self.design.style, course.steps
         if style == "with":
-            *parts, last = [step.sql for step in self.design.steps if not step.when or values[step.when]]
+            texts = [step.sql for step in self.design.steps if not step.when or values[step.when]]
+            *parts, last = chained(texts) if "chained-parts" in self.design.manners else texts
             steps = [Step(style, f"WITH {', '.join(f'part{n} AS ({it})' for n, it in enumerate(parts))} {last}")]
         elif style == "do":
             steps = [Step(style, f"DO $$ {self.body} $$")]

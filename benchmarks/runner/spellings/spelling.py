@@ -9,7 +9,7 @@ from .design import Design, Tables
 from .traits import STYLES, TRAITS
 
 SHARE_OF_MIXES = 0.1
-TWIN_STYLES = {"lazy": "lazy", "lazy-call": "lazy-call", "deferred": "deferred"}
+TWIN_STYLES = {"lazy": "lazy", "lazy-call": "lazy", "deferred": "deferred"}
 """Those that are sent whole have the pipeline for their twin."""
 
 

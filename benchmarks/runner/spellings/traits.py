@@ -81,6 +81,7 @@ manner("comment-last", "comment", STYLES)
 manner("comment-first", "comment", STYLES)
 manner("no-begin", "frame catches ending", frozenset({"pipeline", "simple"}))
 manner("begin-apart", "frame", frozenset({"pipeline", "simple"}))
+manner("chained-parts", "fee credit payee record request", frozenset({"with"}))
 manner("sync-each", "frame", frozenset({"pipeline"}))
 
 # Hot rows

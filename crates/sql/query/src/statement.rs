@@ -324,7 +324,9 @@ impl Plan {
     /// waited as long itself, and would then get their newest versions in PostgreSQL too.
     pub async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
         for &source in &self.sources {
-            transaction.observe(source).await?;
+            if source != Source::Rows || !transaction.would_read_early() {
+                transaction.observe(source).await?;
+            }
         }
         Ok(())
     }

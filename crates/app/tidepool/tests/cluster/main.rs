@@ -79,6 +79,7 @@ mod moved_rows;
 mod moved_stores;
 mod moving;
 mod needless_refusals;
+mod neighbours;
 mod new_addresses;
 mod newer_sql;
 mod notifications;

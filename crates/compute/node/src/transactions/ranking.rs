@@ -23,7 +23,7 @@ use tidepool_base::control::View;
 use tidepool_base::{Moment, Timestamp, mark, planted};
 use tidepool_cache::Ticket;
 use tidepool_protocol::{
-    Draw, EngineError, KeyLock, Premise, Reply, Request, RowKey, SequenceCall,
+    Draw, EngineError, KeyLock, Premise, Reply, Request, RowKey, Scan, SequenceCall,
 };
 
 use crate::services::Services;
@@ -341,10 +341,21 @@ impl Transaction {
             (Ranking::None, _)
             | (
                 Ranking::Forgone,
-                Request::Acquire(_) | Request::TryAcquire(_) | Request::Glance(_),
+                Request::Acquire(_)
+                | Request::TryAcquire(_)
+                | Request::Glance(_)
+                | Request::Scan(_),
             )
             | (Ranking::Sharing(_), Request::Sequence(_, SequenceCall::Draw(_)))
             | (Ranking::Ranked { .. }, Request::Commit(_)) => {}
+            // Its commit validates these.
+            (
+                Ranking::Ranked { .. },
+                Request::Guess
+                | Request::Read { is_guess: true, .. }
+                | Request::ReadSome { is_guess: true, .. }
+                | Request::Scan(Scan { is_guess: true, .. }),
+            ) => {}
             (Ranking::Announced { .. }, Request::Acquire(locks) | Request::TryAcquire(locks))
                 if locks.iter().any(|(row, ..)| shard.chained_rows.has(row, shard.now)) =>
             {

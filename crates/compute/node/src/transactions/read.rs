@@ -189,7 +189,11 @@ impl Transaction {
 
     /// It lies at or above every horizon that this shard has reported, so no later version has been pruned.
     pub fn start_guess(&mut self, shard: &mut Services) {
-        let guess = shard.stamps.guess().max(shard.known_issued());
+        // It must not see a commit that drew after the values which it has in hand.
+        let guess = match self.has_unheard_rank() {
+            true => self.began,
+            false => shard.stamps.guess().max(shard.known_issued()),
+        };
         self.snapshots.set_guess(guess);
         self.reply(shard, Ok(Reply::Guess(guess)));
     }

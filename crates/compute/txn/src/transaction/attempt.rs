@@ -48,6 +48,8 @@ pub(super) struct Attempt {
     pub increment_habits: IncrementHabits,
     pub inheritance: Inheritance,
     pub sightings: Sightings,
+    /// While a part of a statement is being made: the rows of its others (`parts.rs`).
+    pub earlier_parts: Option<Vec<crate::RowKey>>,
     steps: u32,
     pub requests: u32,
 }

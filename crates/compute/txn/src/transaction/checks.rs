@@ -12,7 +12,7 @@ use tidepool_base::{KeyRange, Shortcut, TreeId};
 use super::buffer::Step;
 use super::view::Reads;
 use super::{Isolation, Result, State, Transaction, View};
-use crate::{EngineError, Reply, Request, RowKey, Scan};
+use crate::{EngineError, ReadSet, Reply, Request, RowKey, Scan};
 
 const ROWS_PER_SCAN: usize = 1024;
 
@@ -106,7 +106,15 @@ impl Transaction {
     pub(super) async fn confirm_checks(&self) -> Result<()> {
         let Some(snapshot) = self.fixed_snapshot() else { return Ok(()) };
         let undone = std::mem::take(&mut self.state().checks.undone);
-        for (tree, range) in undone.into_ranges() {
+        match self.still_hold(ReadSet { snapshot, ranges: undone.into_ranges() }).await? {
+            true => Ok(()),
+            false => Err(EngineError::ReadsChanged),
+        }
+    }
+
+    /// Whether no one has written any of them since.
+    pub(super) async fn still_hold(&self, ReadSet { snapshot, ranges }: ReadSet) -> Result<bool> {
+        for (tree, range) in ranges {
             let mut unread = Some(range);
             while let Some(range) = unread.filter(|range| !range.is_empty()) {
                 let scan =
@@ -114,11 +122,11 @@ impl Transaction {
                 unread = match self.request_raw(Request::Scan(scan)).await {
                     Ok(Reply::Scanned { rest, .. }) => rest,
                     Ok(reply) => unreachable!("{reply:?} to a scan"),
-                    Err(EngineError::WrongGuess) => return Err(EngineError::ReadsChanged),
+                    Err(EngineError::WrongGuess) => return Ok(false),
                     Err(error) => return Err(error),
                 };
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

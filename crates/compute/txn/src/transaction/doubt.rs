@@ -24,6 +24,10 @@ impl Doubt {
         }
     }
 
+    pub fn add_up_to(&self, more: u8, most: u8) {
+        self.set(self.0.load(Relaxed).saturating_add(more).min(most));
+    }
+
     pub fn set(&self, doubt: u8) {
         self.0.store(doubt, Relaxed);
     }

@@ -55,6 +55,8 @@ pub struct DrawingHabit {
     after_locks: Cell<Option<(u32, TreeId)>>,
     streaks: RefCell<SmallVec<[Streaks; 2]>>,
     pub(super) courses: CourseHabit,
+    /// See `early_reads.rs`.
+    pub(super) reads_in_place_until: Cell<Option<tokio::time::Instant>>,
     pub(super) turns: TurnHabit,
 }
 

@@ -116,6 +116,12 @@ impl Transaction {
         state.end_course(true)?;
         let mut missing = state.attempt.premises.findings.missing.clone();
         missing.retain(|_| !planted!(sql_findings_not_checked));
+        let early_reads = state.attempt.premises.findings.reads.as_ref().map(|it| it.to_read_set());
+        let early_reads = early_reads.filter(|it| !it.ranges.is_empty());
+        // Only a commit that writes has a timestamp at which to validate them.
+        if early_reads.is_some() && state.buffer.slots().iter().all(|it| it.newest().is_none()) {
+            return Err(state.give_up_run());
+        }
         let is_untouched = state.buffer.slots().is_empty()
             && state.buffer.written_bytes() == 0
             && missing.is_empty();
@@ -154,7 +160,7 @@ impl Transaction {
         }
         let ranges = std::mem::take(&mut state.reads).into_ranges();
         let snapshot = state.snapshot.filter(|_| !ranges.is_empty() && !writes.is_empty());
-        let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges });
+        let reads = snapshot.map(|snapshot| ReadSet { snapshot, ranges }).or(early_reads);
         let schema = state.attempt.premises.schema().map(|(premise, _)| premise.clone());
         let schema = schema.filter(|_| !planted!(sql_definitions_not_checked));
         let may_pass_on = state.escrow.may_pass_on() && !state.has_spilled;

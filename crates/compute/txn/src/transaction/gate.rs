@@ -325,7 +325,7 @@ impl Transaction {
         let is_ranked = self.state().attempt.premises.ranking != Ranking::None;
         let has_findings = !self.state().attempt.premises.findings.is_empty();
         if self.state().attempt.staging.is_staged() || is_ranked || has_findings {
-            return Err(self.fail(EngineError::Rerun));
+            return Err(self.state().give_up_run());
         }
         self.lock_premises(Sequel::Unknown).await?;
         self.leave_chains().await?;
@@ -419,6 +419,9 @@ impl Transaction {
             }
             Err(EngineError::WouldWait) if self.is_unverified() => {
                 (self.send_back(usize::MAX), false)
+            }
+            Err(EngineError::ReadsChanged) if self.state().has_read_early() => {
+                (self.state().fail_for_stale_read(), false)
             }
             Err(error @ EngineError::DefinitionsChanged) => (self.fail(error), true),
             other => return other,

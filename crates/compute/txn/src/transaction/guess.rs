@@ -148,7 +148,9 @@ impl View {
     /// The timestamp to read at, and whether it is a guess.
     pub(super) async fn read_time(&self) -> Result<(Timestamp, bool)> {
         let transaction = self.transaction();
-        if !self.is_guessing() {
+        if self.reads_early(&[]).await? {
+            return Ok((self.moment().expect("it has its guess"), true));
+        } else if !self.is_guessing() {
             return Ok((self.snapshot().await?, false));
         }
         transaction.observe(Source::Rows).await?;
@@ -176,6 +178,8 @@ impl View {
         let is_refused = is_guess && matches!(reply, Err(EngineError::WrongGuess));
         if !is_refused {
             return reply;
+        } else if self.own_state().is_early {
+            return Err(self.transaction().state().fail_for_stale_read());
         }
         let snapshot = Box::pin(self.snapshot()).await?;
         Box::pin(self.transaction().request(request(snapshot, false))).await

@@ -119,7 +119,9 @@ impl Transaction {
         increment: Increment,
         is_declared: bool,
     ) -> Result<bool> {
-        if self.usable_state()?.follow_course(row, &increment, is_declared)? {
+        if self.state().turns_down_part(row) {
+            return Ok(false);
+        } else if self.usable_state()?.follow_course(row, &increment, is_declared)? {
             return Ok(true);
         }
         self.give_back_spare_values();

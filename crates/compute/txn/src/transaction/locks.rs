@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, mark, planted};
+use tidepool_base::{Change, Edit, Increment, Row, Timestamp, TreeId, planted};
 
 use super::buffer::Slot;
 use super::settling::{Sequel, Wanted};
@@ -194,9 +194,7 @@ impl Transaction {
             let position = state.buffer.touch(row)?;
             if state.is_suspect(row) && state.buffer.slot(position).is_blank() {
                 if state.must_not_ask() && state.may_assume_opposite(row) {
-                    mark!(second_run_assumes_a_duplicate);
-                    state.buffer.slot(position).required_at = state.buffer.take_step();
-                    state.assume(position, Premise::Present);
+                    state.assume_taken(position);
                     return Ok(false);
                 }
             } else if state.attempt.may_assume() && state.buffer.slot(position).is_blank() {

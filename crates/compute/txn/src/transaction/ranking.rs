@@ -85,6 +85,11 @@ impl State {
 }
 
 impl Transaction {
+    /// Whether any values that it is yet to be given are in hand, or made up. No wait can then come before them.
+    pub fn has_made_all_draws(&self) -> bool {
+        matches!(self.state().attempt.premises.ranking, Ranking::Dry | Ranking::Drawn)
+    }
+
     /// Settles the premises for the course's draws by sharing the rows. If it can't, it has taken nothing.
     pub(super) async fn share_for_draws(&self, Course { draws, steps, .. }: Course) -> Result<()> {
         self.leave_chains().await?;

@@ -83,7 +83,8 @@ impl Transaction {
     }
 
     fn outruns_premises(&self, request: &Request) -> bool {
-        self.state().attempt.premises.has_rows() && !may_go_ahead(request)
+        let state = self.state();
+        state.attempt.premises.has_rows() && !may_go_ahead(request) && !state.is_early_read(request)
     }
 
     async fn prepare_and_submit(&self, request: Request) -> Result<Reply> {
@@ -112,9 +113,11 @@ impl Transaction {
         let Shared { engine, id, interrupt, .. } = &*self.0;
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;
-        self.keep_to_rank(&request)?;
+        if !self.state().is_early_read(&request) {
+            self.keep_to_rank(&request)?;
+        }
         if self.state().would_outwait_findings(&request) {
-            return Err(self.fail(EngineError::Rerun));
+            return Err(self.state().give_up_run());
         }
         let is_interruptible = !matches!(
             request,
@@ -143,7 +146,10 @@ impl Transaction {
         if let Some(foreseeing) = &mut self.state().foreseeing {
             foreseeing.note_request(&request);
         }
-        if draws::may_end_streak(&request) {
+        // The guess of one that has a rank is older than its draws.
+        if draws::may_end_streak(&request)
+            && !(self.has_made_all_draws() && matches!(request, Request::Guess))
+        {
             self.give_back_spare_values();
         }
         let may_wait = matches!(

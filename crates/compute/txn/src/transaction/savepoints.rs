@@ -98,8 +98,10 @@ impl Transaction {
 
     /// Undoes later writes, and gives up later locks. The savepoint stays. No interrupt stops this.
     pub async fn rollback_to(&self, savepoint: Savepoint) -> Result<()> {
-        // Whatever led here may itself be the result of a wrong premise.
-        self.observe(Source::Rows).await?;
+        // Whatever led here may itself be the result of a wrong premise, which must not be undone unverified.
+        if !self.usable_state()?.may_keep_premises_past(savepoint) {
+            self.observe(Source::Rows).await?;
+        }
         let (step, _) = self.state().savepoints.stack[savepoint.depth];
         self.undo(step, |State { savepoints, .. }| {
             savepoints.stack.truncate(savepoint.depth + 1);
@@ -130,7 +132,7 @@ impl Transaction {
                 spill,
                 savepoints,
                 turns,
-                // Premises have been verified or dropped by now, and views end with their statements.
+                // The premises that it undoes have been verified or dropped by now, and views end with their statements.
                 attempt: _,
                 views: _,
                 // These the connection sets.
@@ -195,6 +197,18 @@ impl Transaction {
 }
 
 impl State {
+    /// Whether all that it has done since is to assume that keys are taken, which only its commit or its rollback will verify.
+    fn may_keep_premises_past(&self, savepoint: Savepoint) -> bool {
+        let (step, first) = self.savepoints.stack[savepoint.depth];
+        let is_only_required = |&position: &usize| {
+            let slot = &self.buffer.slots()[position];
+            slot.is_at_most_required() && !slot.may_be_held()
+        };
+        !self.attempt.premises.findings.is_empty()
+            && self.savepoints.touched[first..].iter().all(is_only_required)
+            && self.savepoints.upgrades.last().is_none_or(|it| it.0 < step)
+    }
+
     pub(super) fn may_go_back(&self) -> bool {
         !self.savepoints.is_empty() || self.attempt.midway.is_some()
     }

@@ -190,6 +190,7 @@ impl Scanner {
                 covered = self.before(&range, &rest).expect("some was read");
                 rows = self.merge(rows.iter().filter(|(key, _)| covered.contains(key)), []);
             }
+            self.view.keep_clear_of_increments(self.tree, &covered)?;
             if transaction.state().escrow.has_reserved() {
                 self.view.lock_reserved(self.tree, &covered).await?;
             }

@@ -6,9 +6,11 @@
 //! | It had assumed | It now assumes | That is checked by |
 //! |---|---|---|
 //! | A row exists | It has been missing since the transaction began | the commit, or [`Transaction::verify_for_rollback`] |
-//! | A key is free | It has a row | the latter, since that is an error |
+//! | A key is free | It has a row | the latter, or the commit if that is no error or a handler catches it |
 //! | A row admits an increment | The same guards fail as on the version that it has glanced at | the latter |
 //! | A row's CHECK admits it | The same, however the row's writers end | the latter, which waits for any who could mend that |
+//!
+//! A first run that glances at an index and finds no entry assumes likewise that it has been missing.
 //!
 //! Nor does an attempt that is about to roll back need its rows to itself. It verifies its premises as a commit would, by sharing them.
 //!
@@ -23,6 +25,7 @@ use std::rc::Rc;
 use tidepool_base::{Edit, Guard, Increment, Row, Shortcut, mark, planted};
 
 use super::draws::DrawingHabit;
+use super::early_reads::{EarlyReads, StaleRuns};
 use super::ranking::Ranking;
 use super::settling::Sequel;
 use super::{Result, Source, State, Transaction};
@@ -36,7 +39,17 @@ const MOST_SUSPECTS: usize = 4;
 pub(super) struct Suspects {
     /// With whether it has since been seen to be as was first assumed.
     rows: Vec<(RowKey, bool)>,
+    /// What it saw of them before it drew, after which it must not look.
+    glances: Vec<(RowKey, Option<Row>)>,
     has_new: bool,
+    pub stale_runs: StaleRuns,
+}
+
+impl Suspects {
+    /// The next run knows that much more, and so may assume too.
+    pub fn forbid_early_reads(&mut self, stale_runs: StaleRuns) {
+        (self.stale_runs, self.has_new) = (stale_runs, true);
+    }
 }
 
 /// The premises that stand for no lock.
@@ -45,6 +58,9 @@ pub(super) struct Findings {
     pub missing: Vec<RowKey>,
     /// Only one: no lock keeps it true, so two might never have been true together.
     unfit: Option<Box<Unfit>>,
+    pub reads: Option<Box<EarlyReads>>,
+    /// It has a premise whose lock an open transaction must not keep, since PostgreSQL's would have none.
+    has_needless_lock: bool,
 }
 
 /// A row that did not admit an increment.
@@ -65,7 +81,10 @@ pub(super) struct Sightings {
 
 impl Findings {
     pub fn is_empty(&self) -> bool {
-        self.missing.is_empty() && self.unfit.is_none()
+        self.missing.is_empty()
+            && self.unfit.is_none()
+            && self.reads.is_none()
+            && !self.has_needless_lock
     }
 
     pub fn has_unfit(&self) -> bool {
@@ -122,13 +141,12 @@ impl State {
         })
     }
 
-    /// For a suspect. A handler would have the finding verified.
+    /// For a suspect.
     pub(super) fn may_assume_opposite(&self, row: &RowKey) -> bool {
         self.may_assume_rows()
             && self.may_lock_out_of_order()
             && self.attempt.midway.is_none()
             && !self.attempt.staging.is_staged()
-            && self.savepoints.is_empty()
             && !self.turns.are_lacking()
             && !self.awaited.has_any_in(row.tree)
             && self.buffer.find(row).is_none_or(|slot| slot.is_blank())
@@ -137,6 +155,13 @@ impl State {
     /// Whether a request made now would cost it a shared row or its rank, or others theirs.
     pub(super) fn must_not_ask(&self) -> bool {
         self.attempt.is_ahead_of_locks() || self.is_past_rankable_draw()
+    }
+
+    pub(super) fn assume_taken(&mut self, position: usize) {
+        mark!(second_run_assumes_a_duplicate);
+        self.buffer.slot(position).required_at = self.buffer.take_step();
+        self.assume(position, Premise::Present);
+        self.attempt.premises.findings.has_needless_lock = true;
     }
 
     pub(super) fn assume_missing(&mut self, row: &RowKey) {
@@ -189,19 +214,91 @@ impl Transaction {
     /// would be refused, and [`Self::take_sighting`] has the row by which the statement is to fail or find nothing.
     #[inline]
     pub async fn foresee_refusal(&self, row: &RowKey, increment: &Increment) -> Result<bool> {
-        if !self.state().is_suspect(row) || !self.state().may_assume_opposite(row) {
+        if !self.state().has_suspects() {
             return Ok(false);
         }
         Box::pin(self.look_at_suspect(row, increment)).await
     }
 
+    pub fn has_suspects(&self) -> bool {
+        self.state().has_suspects()
+    }
+
+    /// For an insert that passes over a key which is taken. Says whether it has assumed that this one is.
+    pub fn assume_taken(&self, row: &RowKey) -> Result<bool> {
+        let state = &mut *self.usable_state()?;
+        let may_assume = state.is_suspect(row) && state.may_assume_opposite(row);
+        if may_assume {
+            let position = state.buffer.touch(row)?;
+            state.assume_taken(position);
+        }
+        Ok(may_assume)
+    }
+
+    /// Whether a wrong premise would leave the second run something to assume.
+    pub fn may_guess_twice(&self) -> bool {
+        let state = self.state();
+        state.may_lock_out_of_order()
+            && state.attempt.midway.is_none()
+            && Shortcut::SecondGuesses.is_on()
+    }
+
+    /// For an index's entry that a glance has not found. To make sure of that it would have to lock the rows that it has added to.
+    /// So it may assume it, and says whether it has.
+    pub fn assume_no_entry(&self, entry: &RowKey) -> bool {
+        let may_guess_twice = self.may_guess_twice();
+        let state = &mut *self.state();
+        let may_assume = may_guess_twice
+            && state.attempt.premises.has_increments()
+            && state.attempt.waits.may_be_repeated()
+            && !state.is_suspect(entry)
+            && state.may_assume_opposite(entry);
+        if may_assume {
+            state.assume_missing(entry);
+        }
+        may_assume
+    }
+
+    /// A suspect whose statement comes after a draw can't be looked at then, so it is looked at with an earlier increment.
+    async fn glance_ahead(&self) -> Result<()> {
+        let gate = self.state().attempt.gate.clone().expect("it has a suspect");
+        let next = || {
+            let (state, suspects) = (self.state(), gate.suspects.borrow());
+            let is_due = |row: &&RowKey| {
+                suspects.glances.iter().all(|it| it.0 != **row)
+                    && state.is_suspect(row)
+                    && state.may_assume_opposite(row)
+                    && !state.is_past_rankable_draw()
+            };
+            suspects.rows.iter().map(|it| &it.0).find(is_due).cloned()
+        };
+        while let Some(row) = next() {
+            let seen = self.glance(&row).await?;
+            gate.suspects.borrow_mut().glances.push((row, seen));
+        }
+        Ok(())
+    }
+
     async fn look_at_suspect(&self, row: &RowKey, increment: &Increment) -> Result<bool> {
+        // A handler would have the finding verified.
+        if !self.state().savepoints.is_empty() {
+            return Ok(false);
+        } else if !self.state().is_suspect(row) || !self.state().may_assume_opposite(row) {
+            return self.glance_ahead().await.map(|()| false);
+        }
         let is_ahead = self.state().must_not_ask();
         if !is_ahead {
             self.observe(Source::Rows).await?;
         }
         let has_drawn = self.state().is_past_rankable_draw();
-        let seen = if has_drawn { None } else { self.glance(row).await? };
+        let earlier = self.state().attempt.gate.as_ref().and_then(|gate| {
+            gate.suspects.borrow().glances.iter().find(|it| it.0 == *row).map(|it| it.1.clone())
+        });
+        let seen = match earlier {
+            Some(seen) if is_ahead => seen,
+            _ if has_drawn => None,
+            _ => self.glance(row).await?,
+        };
         let state = &mut *self.usable_state()?;
         match &seen {
             _ if !state.may_assume_opposite(row) => return Ok(false),
@@ -319,6 +416,13 @@ impl Transaction {
             Vec::from_iter(self.state().attempt.premises.findings.missing.iter().map(missing));
         if !missing.is_empty()
             && self.request(Request::TryAcquire(missing)).await? == Reply::Refused
+        {
+            return Ok(false);
+        }
+        let reads =
+            self.state().attempt.premises.findings.reads.as_ref().map(|it| it.to_read_set());
+        if let Some(reads) = reads
+            && !self.still_hold(reads).await?
         {
             return Ok(false);
         }

@@ -59,6 +59,12 @@ impl Transaction {
         if sequel != Sequel::Rollback && self.state().attempt.premises.findings.has_unfit() {
             return Err(self.fail(EngineError::Rerun));
         }
+        if !matches!(sequel, Sequel::RankedDraw | Sequel::Rollback) {
+            let state = self.state();
+            if state.attempt.premises.findings.reads.as_ref().is_some_and(|it| !it.was_unranked) {
+                state.doubt_early_reads();
+            }
+        }
         // A second run that is to answer an open transaction could verify no finding.
         let names_suspects = sequel != Sequel::Unknown;
         let is_plain =
@@ -108,7 +114,11 @@ impl Transaction {
                 state.suspect(refused.into_iter().filter(is_assumed));
                 return Ok(false);
             }
-            Ok(Reply::Unranked) => return Err(EngineError::WouldWait),
+            Ok(Reply::Unranked) => {
+                let findings = &mut self.state().attempt.premises.findings;
+                findings.reads.iter_mut().for_each(|it| it.was_unranked = true);
+                return Err(EngineError::WouldWait);
+            }
             Ok(reply) => unreachable!("{reply:?} to locks"),
             Err(EngineError::WouldWait) => {
                 let keys = self.state().buffer.slots().len();

@@ -38,8 +38,12 @@ pub(super) struct ViewState {
     /// See [`View::set_wait_policies`].
     pub wait_policies: Vec<(TreeId, WaitPolicy)>,
     snapshot: Option<Timestamp>,
+    /// Whether that is only the guess of `early_reads.rs`.
+    pub is_early: bool,
     /// Whether it needs its snapshot before the next wait: see `wary.rs`.
     pub is_wary: bool,
+    /// The same, but for the wait for its premises: see `parts.rs`.
+    pub is_wary_of_locks: bool,
     /// That of its statement, for as long as it reads at a guess or is going to.
     pub guess_habit: Option<Arc<GuessHabit>>,
     /// The first parent that it may have waited for. It has come to any other only after its snapshot.
@@ -69,12 +73,16 @@ pub struct ViewAge(Step);
 
 impl ViewState {
     pub fn settle_at(&mut self, snapshot: Timestamp) -> Option<Arc<GuessHabit>> {
-        (self.snapshot, self.is_wary) = (Some(snapshot), false);
+        (self.snapshot, self.is_wary, self.is_wary_of_locks) = (Some(snapshot), false, false);
         self.guess_habit.take()
     }
 
     pub fn move_to(&mut self, step: Step, snapshot: Option<Timestamp>) {
-        (self.step, self.snapshot) = (step, snapshot);
+        (self.step, self.snapshot, self.is_early) = (step, snapshot, false);
+    }
+
+    pub fn may_read_early(&self) -> bool {
+        !self.is_latest && !self.is_wary && !self.is_wary_of_locks
     }
 }
 
@@ -97,7 +105,7 @@ impl Views {
     }
 
     pub fn has_own_snapshot(&self) -> bool {
-        self.all.iter().any(|view| view.snapshot.is_some())
+        self.all.iter().any(|view| view.snapshot.is_some() && !view.is_early)
     }
 
     pub fn any_within(&self, above: Step, through: Step) -> bool {
@@ -108,8 +116,15 @@ impl Views {
         self.all.iter().any(|view| view.is_wary)
     }
 
+    pub fn is_any_wary_of_locks(&self) -> bool {
+        self.all.iter().any(|view| view.is_wary_of_locks)
+    }
+
     pub fn settle_wary(&mut self, snapshot: Timestamp) {
-        self.all.iter_mut().filter(|it| it.is_wary).for_each(|it| drop(it.settle_at(snapshot)));
+        self.all
+            .iter_mut()
+            .filter(|it| it.is_wary || it.is_wary_of_locks)
+            .for_each(|it| drop(it.settle_at(snapshot)));
     }
 
     pub fn allow_waits(&mut self) {
@@ -303,7 +318,9 @@ impl View {
     pub fn with_later_writes(&self) -> View {
         let (view, snapshot) =
             (self.transaction.new_view(self.is_repeatable()), self.own_state().snapshot);
+        let is_early = self.own_state().is_early;
         view.own_state().snapshot = snapshot;
+        view.own_state().is_early = is_early;
         view
     }
 
@@ -317,6 +334,9 @@ impl View {
 
     /// Takes the snapshot now if there is none yet, as a cursor must when it opens.
     pub async fn snapshot(&self) -> Result<Timestamp> {
+        if self.own_state().is_early {
+            return Err(self.transaction.state().give_up_run());
+        }
         self.transaction.settle_guess().await?;
         self.transaction.observe(Source::Rows).await?;
         if let Some(snapshot) = self.known_snapshot() {
@@ -382,7 +402,11 @@ impl View {
     /// Like [`Self::get`], for a statement that reads nothing else, before or after. Under READ
     /// COMMITTED that saves the snapshot's round trip.
     pub async fn get_alone(&self, row: &RowKey) -> Result<Option<Row>> {
-        if !self.is_private() {
+        if !self.is_private()
+            || self.transaction.would_read_early()
+                && self.at_hand(row).is_none()
+                && self.reads_early(std::slice::from_ref(row)).await?
+        {
             return Box::pin(self.get(row)).await;
         }
         self.approach(std::slice::from_ref(row)).await?;
@@ -417,7 +441,9 @@ impl View {
         if let Some(own) = rows.iter().map(|row| self.at_hand(row)).collect() {
             return self.transaction.usable_state().map(|_| own);
         }
-        self.transaction.observe(Source::Rows).await?;
+        if !self.reads_early(rows).await? {
+            self.transaction.observe(Source::Rows).await?;
+        }
         if self.is_repeatable() {
             self.transaction.fix_snapshot().await?;
         }
@@ -641,8 +667,10 @@ impl View {
 
     pub(super) fn note_read(&self, tree: TreeId, range: impl FnOnce() -> KeyRange) {
         let mut state = self.transaction.state();
-        let ViewState { is_repeatable, is_unnoted, .. } = state.views[self.position];
-        if state.isolation != Isolation::Serializable || !is_repeatable {
+        let ViewState { is_repeatable, is_unnoted, is_early, .. } = state.views[self.position];
+        if is_early {
+            state.note_early_read(tree, range());
+        } else if state.isolation != Isolation::Serializable || !is_repeatable {
             state.note_check(tree, range);
         } else if !is_unnoted {
             state.reads.add(tree, range());
@@ -666,11 +694,12 @@ impl Drop for View {
         if view.handles > 0 {
             return;
         }
-        view.is_wary = false;
+        (view.is_wary, view.is_wary_of_locks) = (false, false);
         let guess =
             state.attempt.guess.take_if(|guess| guess.view == self.position).map(|it| it.at);
         // Two snapshots may be one timestamp, which the engine would let go of for both.
-        let snapshot = view.snapshot.take().filter(|&own| {
+        let is_early = std::mem::take(&mut view.is_early);
+        let snapshot = view.snapshot.take().filter(|_| !is_early).filter(|&own| {
             let others = [state.snapshot, state.attempt.guess.as_ref().map(|it| it.at)];
             !state
                 .views

@@ -27,6 +27,7 @@ impl View {
     pub fn allow_waits(&self) {
         let has_premises = self.transaction().state().attempt.premises.has_rows();
         self.own_state().is_wary &= has_premises;
+        self.own_state().is_wary_of_locks = false;
     }
 
     /// Gives up the snapshot if the row is crowded, and says whether. All that was read at it must be locked.
@@ -55,7 +56,10 @@ impl Transaction {
             Request::Reserve { .. } | Request::TableLock { .. } | Request::Acquire(_) => true,
             _ => false,
         };
-        may_wait && self.state().is_wary()
+        let state = self.state();
+        may_wait
+            && (state.is_wary()
+                || state.views.is_any_wary_of_locks() && !matches!(request, Request::Acquire(_)))
     }
 
     pub(super) async fn settle_wary_views(&self) -> Result<()> {

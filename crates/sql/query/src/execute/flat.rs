@@ -12,7 +12,7 @@ use super::deferred::evaluate_alone;
 use super::lock_one::{
     Candidate, Finding, Location, locate, lock_if_matching, may_lock_blindly, named_key, row_of,
 };
-use super::modify::{DOUBT_AFTER_CONFLICT, pass_over};
+use super::modify::pass_over;
 use super::rows::recycle;
 use super::scan::decode;
 use super::wait::on_roomy_stack;
@@ -242,16 +242,21 @@ impl Runner<'_> {
                 continue;
             }
             if let Some(conflict) = &insertion.conflict
-                && !(conflict.doubt.conflicts.fade() == 0
+                && !(conflict.doubt.conflicts.fade() <= conflict.bearable_doubt()
                     && writer.will_assume_free(host, row).await)
-                && let Some((key, lock)) =
-                    Box::pin(writer.find_conflict(host, &conflict.arbiters, row)).await?
             {
-                mark!(flat_program_meets_a_conflict);
-                conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
-                let at = RowKey { tree: insertion.layout.table.tree, key };
-                Box::pin(pass_over(&at, lock, &self.view)).await?;
-                continue;
+                if Box::pin(writer.assume_conflict(host, &conflict.arbiters, row)).await? {
+                    conflict.note_conflict(host);
+                    continue;
+                } else if let Some((key, lock)) =
+                    Box::pin(writer.find_conflict(host, &conflict.arbiters, row)).await?
+                {
+                    mark!(flat_program_meets_a_conflict);
+                    conflict.note_conflict(host);
+                    let at = RowKey { tree: insertion.layout.table.tree, key };
+                    Box::pin(pass_over(&at, lock, &self.view)).await?;
+                    continue;
+                }
             }
             writer.store_new(host, row).await?;
             give(self.flat, &Inputs::new(row, self.parameters, host.context()), &mut self.first)?;

@@ -43,6 +43,7 @@ pub(super) async fn run_ahead(operators: &mut Operators<'_>, host: &mut dyn Host
     drop(current);
     match has_ended {
         true => operators.end(),
+        false if operators.run.view().has_snapshot() => {}
         false => _ = Box::pin(operators.run.view().snapshot()).await?,
     }
     Ok(())

@@ -60,6 +60,7 @@ pub async fn locate(
     }
     Ok(match Box::pin(transaction.glance(&at)).await? {
         Some(entry) => Location::At(row_of(table, &at, &entry)?),
+        None if transaction.assume_no_entry(&at) => Location::Nowhere,
         None => Location::Unknown,
     })
 }

@@ -21,6 +21,7 @@ use super::wait::{Errand, Halt, Step};
 use crate::expr::{Expr, Slot};
 use crate::node::TableSlots;
 use crate::node::{Action, Conflict, ConflictUpdate, Kind, Merge, Modify, Node};
+use crate::plan::IncrementPart;
 use crate::write::RowPolicy;
 use crate::{Event, Host, TableWriter};
 
@@ -35,6 +36,23 @@ const SINGLE_TURNS_AFTER_COLLISION: usize = 16;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Wrong guesses must stay rare enough for the transaction to go on making its other guesses.
 pub const DOUBT_AFTER_CONFLICT: u8 = 32;
+/// For DO NOTHING, whose second run can assume the conflict. It stops assuming if over a third of its runs meet one.
+const DOUBT_PER_PASSED_ROW: u8 = 3;
+
+impl Conflict {
+    pub(super) fn note_conflict(&self, host: &dyn Host) {
+        let doubt = &self.doubt.conflicts;
+        let most = self.bearable_doubt() + DOUBT_AFTER_CONFLICT;
+        match self.update.is_none() && host.transaction().may_guess_twice() {
+            true => doubt.add_up_to(DOUBT_PER_PASSED_ROW, most),
+            false => doubt.set(most),
+        }
+    }
+
+    pub(super) fn bearable_doubt(&self) -> u8 {
+        if self.update.is_none() { 5 * DOUBT_PER_PASSED_ROW } else { 0 }
+    }
+}
 
 pub struct Writing<'p> {
     node: &'p Node,
@@ -92,6 +110,11 @@ enum Scale {
 enum Stage {
     /// The BEFORE STATEMENT triggers are due.
     Beginning,
+    /// It may be an increment, which does without its input.
+    Adding,
+    /// Its results are in the slots.
+    Added,
+    Ended,
     Reading,
     Writing,
     /// The row is in the slots.
@@ -196,6 +219,13 @@ impl<'p> Writing<'p> {
     pub async fn write(&mut self, run: &mut Run<'p>, host: &mut dyn Host) -> Result<()> {
         if let Some(delegating) = &mut self.delegating {
             return Box::pin(delegating.advance(run, host)).await;
+        } else if let Some(part) = self.part(run).filter(|_| self.stage == Stage::Adding) {
+            let is_made = Box::pin(run.increment_part(part, host)).await?;
+            self.stage = if is_made { Stage::Added } else { Stage::Reading };
+            if !is_made {
+                self.input.open(run);
+            }
+            return Ok(());
         }
         let is_written = match &self.modify.action {
             _ if self.stage == Stage::Beginning => {
@@ -232,7 +262,10 @@ impl<'p> Writing<'p> {
                 let is_written = self.insert(conflict.as_ref(), run, host).await?;
                 let may_draw_next = !self.modify.may_read_ahead
                     || !self.pending.is_empty() && self.pending.start == self.ready_until;
-                if self.modify.draws_in_turn && may_draw_next {
+                if self.modify.draws_in_turn
+                    && may_draw_next
+                    && !host.transaction().has_made_all_draws()
+                {
                     // It may only have assumed that the key is free.
                     host.transaction().observe(Source::Rows).await?;
                 }
@@ -244,6 +277,10 @@ impl<'p> Writing<'p> {
         };
         self.stage = if is_written { Stage::Written } else { self.stage_after_row() };
         Ok(())
+    }
+
+    fn part(&self, run: &Run<'p>) -> Option<&'p IncrementPart> {
+        run.program.increment_parts.iter().find(|it| it.target == self.modify.of.first)
     }
 
     fn stage_after_row(&mut self) -> Stage {
@@ -350,7 +387,8 @@ impl<'p> Writing<'p> {
         let ready = self.pending.start..self.ready_until;
         let is_plain = matches!(self.modify.action, Action::Insert { conflict: None, .. });
         // A wrong guess would read again, later, and might then insert something else.
-        let may_read = run.program.reads_without_locking || run.program.calls_functions;
+        let may_read = (run.program.reads_without_locking || run.program.calls_functions)
+            && !run.view().is_early();
         let is_worthwhile = match host.transaction().may_assume() {
             true => {
                 run.view().has_snapshot()
@@ -427,8 +465,16 @@ impl<'p> Writing<'p> {
                 && run.parts_tied_to_snapshot == 0
                 && self.writer.will_assume_free(host, &self.row).await)
         {
+            if conflict.update.is_none()
+                && unless_conflicting.is_ok()
+                && !run.view().has_snapshot()
+                && Box::pin(self.writer.assume_conflict(host, &arbiters, &self.row)).await?
+            {
+                conflict.note_conflict(host);
+                return Ok(false);
+            }
             while let Some(found) = self.writer.find_conflict(host, &arbiters, &self.row).await? {
-                conflict.doubt.conflicts.set(DOUBT_AFTER_CONFLICT);
+                conflict.note_conflict(host);
                 if let Some(written) = Box::pin(self.resolve(conflict, found, run, host)).await? {
                     return Ok(written);
                 }
@@ -773,16 +819,23 @@ impl<'p> Operator<'p> for Writing<'p> {
     }
 
     fn open(&mut self, run: &mut Run<'p>) {
-        let (doubt, expects_row) = match &self.modify.action {
-            Action::Insert { conflict: Some(Conflict { doubt, update, .. }), .. } => {
-                (doubt.conflicts.fade(), doubt.inserts.fade() == 0 && update.is_some())
+        let (doubt, is_conflict_rare, expects_row) = match &self.modify.action {
+            Action::Insert {
+                conflict: Some(conflict @ Conflict { doubt, update, .. }), ..
+            } => {
+                let (conflicts, inserts) = (doubt.conflicts.fade(), doubt.inserts.fade());
+                (
+                    conflicts,
+                    conflicts <= conflict.bearable_doubt(),
+                    inserts == 0 && update.is_some(),
+                )
             }
-            _ => (0, false),
+            _ => (0, true, false),
         };
         self.expects_row = expects_row && self.scale == Scale::Small && run.program.ctes.is_empty();
         self.expects_conflict = doubt == DOUBT_AFTER_CONFLICT;
         // A wrong guess would read again after its wait.
-        self.expects_no_conflict = doubt == 0 && !run.program.needs_snapshot_to_wait;
+        self.expects_no_conflict = is_conflict_rare && !run.program.needs_snapshot_to_wait;
         self.writer.restart(run.agenda.get_or_insert_default());
         if run.program.may_outdate_checks {
             self.writer.agenda.check_only_in_turn();
@@ -796,7 +849,10 @@ impl<'p> Operator<'p> for Writing<'p> {
         if let (Scale::Piece { .. }, Action::Merge(_)) = (self.scale, &self.modify.action) {
             self.to_merge.clone_from(&run.piece);
         }
-        self.input.open(run);
+        match self.part(run).is_some() && !run.shares_view {
+            true => self.stage = Stage::Adding,
+            false => self.input.open(run),
+        }
     }
 
     fn next(&mut self, run: &mut Run<'p>, host: &dyn Host) -> Step {
@@ -810,6 +866,14 @@ impl<'p> Operator<'p> for Writing<'p> {
             return delegating.next(run, host);
         }
         match (self.stage, &self.modify.action) {
+            (Stage::Added, _) => {
+                self.stage = Stage::Ended;
+                return Ok(true);
+            }
+            (Stage::Ended, _) => {
+                self.writer.end();
+                return Ok(false);
+            }
             (Stage::Written, _) => {
                 self.stage = self.stage_after_row();
                 return Ok(true);

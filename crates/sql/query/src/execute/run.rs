@@ -25,6 +25,7 @@ use crate::Host;
 use crate::evaluate::Inputs;
 use crate::expr::{Expr, Slot};
 use crate::node::{Node, Program, TableSlots};
+use crate::plan::IncrementPart;
 use crate::write::Agenda;
 
 /// The frames of so many operators, each with a shallow expression, fit in any stack that has room.
@@ -47,6 +48,8 @@ pub struct Run<'p> {
     pub first_fetch_rows: usize,
     /// How many of [`Program::locking_parts`] have not begun.
     pub locks_to_come: usize,
+    /// How many of those may be increments.
+    increments_to_come: usize,
     /// The slots of keys to which it has followed its current rows, each with when the row there was written.
     pub followed: Vec<(Slot, Option<tidepool_base::Timestamp>)>,
     /// How many of them may have passed over a row because of the snapshot.
@@ -141,6 +144,7 @@ impl<'p> Run<'p> {
             is_read_in_part: false,
             first_fetch_rows: 0,
             locks_to_come: 0,
+            increments_to_come: 0,
             followed: Vec::new(),
             parts_tied_to_snapshot: 0,
             listings: Vec::new(),
@@ -174,6 +178,7 @@ impl<'p> Run<'p> {
         self.budget.set_limit(host.memory_limit_bytes());
         self.steps.set(0);
         (self.locks_to_come, self.parts_tied_to_snapshot) = (self.program.locking_parts, 0);
+        self.increments_to_come = self.program.increment_parts.len();
         self.view = Some(view);
         self.begin_guard();
     }
@@ -217,7 +222,40 @@ impl<'p> Run<'p> {
         {
             Box::pin(self.view().snapshot()).await?;
         }
+        if self.may_assume_parts() {
+            return Ok(());
+        }
         self.mind_later_parts().await
+    }
+
+    /// Whether the parts that have yet to lock their rows may be increments instead.
+    pub fn may_assume_parts(&self) -> bool {
+        self.increments_to_come > 0
+            && self.increments_to_come == self.locks_to_come
+            && !self.shares_view
+            && self.parts_tied_to_snapshot == 0
+            && self.view().may_assume_parts()
+    }
+
+    /// Says whether it has added to the row, and then leaves its results in the slots.
+    pub async fn increment_part(
+        &mut self,
+        part: &'p IncrementPart,
+        host: &mut dyn Host,
+    ) -> Result<bool> {
+        let is_wanted = self.check(host, &part.one_time_filters).await?;
+        let may_assume = is_wanted && self.may_assume_parts();
+        self.increments_to_come = self.increments_to_come.saturating_sub(1);
+        if !may_assume {
+            return Ok(false);
+        }
+        let (earlier, mut values) = (self.written.iter().cloned().collect(), Vec::new());
+        let increment = part.shortcut.run(host, &self.parameters, &mut values);
+        let Some(row) = self.view().make_part(earlier, increment).await? else { return Ok(false) };
+        self.written.insert(row);
+        self.write(&part.outputs, &values);
+        self.locks_to_come = self.locks_to_come.saturating_sub(1);
+        Ok(true)
     }
 
     /// Before the caller gets a row. It may take any time to ask for the next.

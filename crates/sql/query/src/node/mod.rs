@@ -61,6 +61,9 @@ pub struct Program {
     /// If it looks only for keys that it may be about to insert.
     #[serde(skip)]
     pub guarded: Option<crate::plan::Guarded>,
+    /// Those of them that may be increments.
+    #[serde(skip)]
+    pub increment_parts: Vec<crate::plan::IncrementPart>,
     /// A name for each slot.
     pub labels: Vec<Text>,
 }

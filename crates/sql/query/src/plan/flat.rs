@@ -97,6 +97,7 @@ impl Flat {
             reads_without_locking: _,
             reads_between_rows: _,
             may_abandon_locking: _,
+            increment_parts: _,
             labels: _,
         } = program
         else {

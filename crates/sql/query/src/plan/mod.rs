@@ -32,6 +32,7 @@ mod moment;
 mod negation;
 mod parallel;
 mod partitions;
+mod parts;
 mod preferences;
 mod prune;
 mod queue;
@@ -64,6 +65,7 @@ pub use self::guarded::Guarded;
 pub use self::implication::{becomes_null, implies};
 pub use self::increment::IncrementPlan;
 pub use self::negation::is_spelled_out;
+pub use self::parts::IncrementPart;
 pub use self::preferences::Preferences;
 pub use self::refine::{Refinement, needs_constants};
 use self::rewrite::Planner;
@@ -173,6 +175,7 @@ pub fn improve(program: &mut Program, evidence: Evidence<'_>) -> Result<Assumpti
     advisory::mark_locks_ahead(program);
     parallel::add_gathers(program, estimator);
     unbinding::keep_small_tables(program, estimator);
+    program.increment_parts = parts::find(program);
     Ok(estimator.oracle.assumptions())
 }
 

@@ -318,6 +318,26 @@ impl TableWriter {
         Ok(None)
     }
 
+    /// For DO NOTHING. Says whether the transaction has assumed that `row` collides, since its last run found so.
+    pub(crate) async fn assume_conflict(
+        &self,
+        host: &mut dyn Host,
+        arbiters: &[Option<usize>],
+        row: &[Value],
+    ) -> Result<bool> {
+        if !host.transaction().has_suspects() {
+            return Ok(false);
+        }
+        for &arbiter in arbiters {
+            // `find_conflict` raises an error in its turn.
+            let Ok(at) = self.arbiter_key(host, arbiter, row).await else { break };
+            if at.map_or(Ok(false), |at| host.transaction().assume_taken(&at))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether storing `row` would just assume that it collides nowhere. The primary key comes
     /// first, so any error that a conflict would have forestalled then makes it run again.
     pub(crate) async fn will_assume_free(&self, host: &mut dyn Host, row: &[Value]) -> bool {
