@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
+Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -38,15 +38,18 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | security | [A node with a bare command line admitted cleartext from other machines](bare-node-admitted-cleartext.md) | fixed |
 | security | [Confined code read its caller's cursors](confined-code-reads-its-callers-cursor.md) | fixed |
 | security | [A dropped role's console login worked while no node answered](console-login-outlived-its-role.md) | fixed |
+| security | [DDL read watched columns without a record](ddl-read-watched-columns-unrecorded.md) | fixed |
 | security | [A directory's malformed answer ended the node, or admitted the login](directory-nonsense.md) | fixed |
 | security | [EXPLAIN gave away the values of hidden rows](explain-revealed-hidden-rows.md) | fixed |
 | security | [A pool's next client got a role that was not its own](failed-reset-is-handed-on.md) | fixed |
 | security | [A grantee's trigger ran as the superuser in spite of `confine_code`](grantees-trigger-escapes-confinement.md) | fixed |
 | security | [A grantee's imported trigger ran as its table's owner under `confine_code`](imported-trigger-ran-as-the-owner.md) | fixed |
 | security | [Under the shipped unit, journald dropped audit records](journald-drops-audit-records.md) | fixed |
+| security | [Our own rules for chains of certificates had gaps](own-rules-for-chains-had-gaps.md) | fixed |
 | security | [A trigger that its table's owner restored got the owner's rights](owner-restored-a-trigger-as-its-own.md) | fixed |
 | security | [A prepared SET still worked after NOSUPERUSER](prepared-set-outlived-the-superuser.md) | fixed |
 | security | [A refresh let an ordinary role's view act as the superuser](refresh-let-a-view-act-as-the-superuser.md) | fixed |
+| security | [A restored trigger's condition ran as its table's owner under `confine_code`](restored-condition-ran-as-the-owner.md) | fixed |
 | security | [A restored trigger ran as its table's owner in spite of `confine_code`](restored-trigger-lost-its-maker.md) | fixed |
 | security | [A revocation was inferred from webpki's choice of error, and sound chains were refused](revocation-was-inferred-from-an-error.md) | fixed |
 | security | [A revoked certificate logged in if an older list came first](revoked-certificate-logs-in.md) | fixed |
@@ -109,6 +112,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A copy led to its original by the addresses on its disk](copy-led-to-the-original-by-its-disk.md) | fixed |
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
+| loss | [A mount point that once was the repository was filled anew](former-repository-beneath-a-mount-point.md) | fixed |
 | loss | [A frozen backup dropped the moments of its outage](frozen-backup-dropped-the-moments-of-its-outage.md) | fixed |
 | loss | [A thousand restarts passed for an accepted loss](many-restarts-passed-for-an-accepted-loss.md) | fixed |
 | loss | [Increments whose sum passes 10^24 could not be restored](merged-increments-exceed-escrow.md) | fixed |
@@ -159,6 +163,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A database's default role kept a standby from ending its readers](database-role-disarmed-the-standby.md) | fixed |
 | stop | [DROP DATABASE stranded a transaction that was prepared meanwhile](dropped-database-stranded-a-prepared-transaction.md) | fixed |
 | stop | [Seconds without a network broke the archive](eviction-of-all-nodes-broke-the-archive.md) | fixed |
+| stop | [A failover skipped a sequence past what its format takes](failover-skipped-past-a-format.md) | fixed |
 | stop | [A standby that had applied no segment refused its own place](fresh-standby-kept-no-note.md) | fixed |
 | stop | [Full disks refused to roll back a large prepared transaction](full-disks-refused-rollback-prepared.md) | fixed |
 | stop | [The handshake admitted builds with other messages, which then panicked](handshake-admits-builds-that-panic.md) | fixed |
@@ -342,14 +347,17 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [The statements of a batch that ran again shared one timeout](rerun-shares-one-timeout.md) | fixed |
 | promise | [The waits for several rows added up to one lock timeout](rows-share-one-lock-timeout.md) | fixed |
 | promise | [A second deferred increment of a row deadlocked](second-deferred-increment.md) | fixed |
+| promise | [A second increment of one row ended its sharing](second-increment-ended-sharing.md) | fixed |
 | promise | [A transaction that had waited for a row got a needless "the snapshot is too old"](second-run-outlives-its-marks.md) | fixed |
 | promise | [A SERIALIZABLE reader failed if it had asked for its id](serializable-reader-with-an-id-fails.md) | fixed |
+| promise | [A setting or a savepoint ended the sharing of a hot row](settings-and-savepoints-ended-sharing.md) | fixed |
 | promise | [NOWAIT and SKIP LOCKED failed for a shared increment that they did not need](shared-increment-refuses-free-rows.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
 | promise | [`statement_timestamp()` after a lazy increment failed where no second run was possible](statement-time-needs-a-second-run.md) | fixed |
 | promise | [A cancel ended the transaction of a tentative commit](tentative-commit-ended-at-a-cancel.md) | fixed |
 | promise | [The tests of skewed clocks shifted nothing](tests-of-skewed-clocks-shifted-nothing.md) | fixed |
+| promise | [A trigger, a policy or a generated column ended all increments of its table](triggers-and-policies-ended-increments.md) | fixed |
 
 ## feed
 
@@ -359,6 +367,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [After `accept-loss`, a subscriber silently skipped new commits](consumer-skipped-commits-after-an-accepted-loss.md) | fixed |
 | loss | [A consumer that named no position was not told of an accepted loss](consumer-without-a-position-was-not-told-of-a-loss.md) | fixed |
 | loss | [A slot's `failover` was accepted and ignored](failover-of-a-slot-is-ignored.md) | fixed |
+| loss | [The feed skipped a prepared increment whose table was published later](feed-skipped-a-prepared-increment.md) | fixed |
 | loss | [The feed skipped a writer that waited while its table was published](feed-skips-a-writer-that-waited.md) | fixed |
 | loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
 | wrong | [The feed sent a `regclass` by a stale name](feed-sent-stale-names-of-objects.md) | fixed |
@@ -496,10 +505,12 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A cursor with FOR KEY SHARE omitted a row](key-share-cursor-omitted-a-row.md) | fixed |
 | wrong | [FOR KEY SHARE passed an update of a deferrable UNIQUE column](key-share-passes-a-deferrable-key.md) | fixed |
 | wrong | [A foreign key refused a parent that was replaced during the wait for another](later-parent-is-called-missing.md) | fixed |
+| wrong | [A deferred UNIQUE check did not wait for an earlier writer](later-writer-won-a-deferred-key.md) | fixed |
 | wrong | [Under REPEATABLE READ, a foreign key passed a parent whose other unique column had changed](new-unique-value-is-no-change-of-key.md) | fixed |
 | wrong | [nextval skipped hundreds of values after setval](nextval-skips-after-setval.md) | fixed |
 | wrong | [A false premise was found out only after the wait for a later row](premise-is-judged-after-a-later-wait.md) | fixed |
 | wrong | [A second run read its query string again, after a COPY or in another encoding](query-string-is-read-again.md) | fixed |
+| wrong | [REASSIGN OWNED passed over other connections' temporary objects](reassign-skipped-temporary-objects.md) | fixed |
 | wrong | [REPEATABLE READ went past a writer, in a cascade and in DO NOTHING](repeatable-read-passes-a-writer.md) | fixed |
 | wrong | [A transfer that was about to fail got 40P01 beside DDL](rollback-bequeaths-shared-rows.md) | fixed |
 | wrong | [A second guess found a row that was inserted during its wait](second-guess-outwaits-its-finding.md) | fixed |
@@ -533,6 +544,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A closed side took DDL, `nextval`, and writes to later tables or as a replica](closed-side-took-ddl-and-replicas.md) | fixed |
 | loss | [A consumed slot said "retry" after a savepoint](consumed-slot-says-retry-after-a-savepoint.md) | fixed |
 | loss | [Applications went on writing to the source after the cutover](cut-over-leaves-the-source-writable.md) | fixed |
+| loss | [`go-back` dropped constraints and triggers without a word](go-back-dropped-constraints.md) | fixed |
 | loss | [`go-back` returned from a cluster that PostgreSQL did not follow](go-back-trusts-any-cluster.md) | fixed |
 | loss | [An import dropped large objects, and whatever else a dump leaves out](import-drops-large-objects.md) | fixed |
 | loss | [An import copied a table that was replaced meanwhile as empty](import-empties-a-replaced-table.md) | fixed |
@@ -573,6 +585,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | security | [A role's search path ran as SQL on the target of an import](import-splices-role-setting.md) | fixed |
 | security | [A comment in the source ran as SQL on the target of an import](import-splits-dump-inside-strings.md) | fixed |
 | security | [An import overwrote a role that another database used](import-takes-over-a-role.md) | fixed |
+| security | [An import trusted a moved link, and missed a removed file of rules](import-trusted-a-moved-link.md) | fixed |
 | security | [An import ran what a role had written into its records](import-trusted-its-records.md) | fixed |
 | security | [An import trusted rules for logins that were not in force](import-trusted-rules-that-were-not-in-force.md) | fixed |
 | security | [An import gave roles rights that they lacked at the source](import-widens-createrole.md) | fixed |
@@ -581,6 +594,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [`go-back --accept-loss` set a sequence to an account number](accept-loss-misreads-account-numbers.md) | fixed |
 | wrong | [`go-back --accept-loss` forced row security again, though a migration had lifted it](accept-loss-undoes-a-migration.md) | fixed |
 | wrong | [Changes were sent after their transaction had taken the table out of the publication](changes-after-unpublishing-are-sent.md) | fixed |
+| wrong | [A closed source gave ids to a superuser](closed-source-gave-ids.md) | fixed |
 | wrong | [An index on `text || date` was accepted, though its keys depend on DateStyle](concatenation-is-not-immutable.md) | fixed |
 | wrong | [A cutover called a table equal that had been written on the target](cutover-missed-a-write-to-the-target.md) | fixed |
 | wrong | [After a dump, NULLIF and its like compared `citext` as `text`](dump-compares-citext-as-text.md) | fixed |
@@ -704,9 +718,14 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
 | stop | [A drain stalled PgBouncer behind HAProxy](drain-stalls-pgbouncer.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
-| stop | [After an upgrade, a restart made the nodes run release 0.6, and the cluster stayed down](restart-ran-the-earlier-build.md) | left |
+| stop | [A store that had moved was never called once it had lost its disk](moved-store-without-a-disk-was-never-called.md) | fixed |
+| stop | [Nodes disowned a cluster of which two stores had moved](nodes-disowned-moved-stores.md) | fixed |
+| stop | [A cluster whose stores had been replaced did not start at new addresses](replaced-stores-never-started-elsewhere.md) | fixed |
+| stop | [After an upgrade, a restart made the nodes run release 0.6, and the cluster stayed down](restart-ran-the-earlier-build.md) | fixed |
 | stop | [Behind HAProxy, a rollout dropped connections that should wait](rollout-drops-waiting-connections.md) | fixed |
+| stop | [A rollout hung without a word when a second store failed](rollout-hung-beside-a-dead-store.md) | left |
 | stop | [A rollout stopped all nodes, though none could start again](rollout-stopped-nodes-that-could-not-start.md) | fixed |
+| stop | [A connection that arrived as a rollout began got 57P03 in place of waiting](rollout-turned-a-newcomer-away.md) | fixed |
 | stop | [Two drains at once stopped the cluster](two-drains-stop-the-cluster.md) | fixed |
 | stop | [`up` lost the running build's program](up-loses-the-running-program.md) | fixed |
 | promise | [`tidepool check` said that 204 sound stores did not answer](check-calls-all-stores-at-once.md) | fixed |
@@ -902,6 +921,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [A storm of logins cut off the superuser's](login-storm-cuts-off-the-superuser.md) | left |
 | promise | [A long `--checkpoint-seconds` stopped commits](long-checkpoint-lag-stops-commits.md) | fixed |
 | promise | [A node was demoted for its own exports](node-is-demoted-for-its-own-exports.md) | fixed |
+| promise | [A second id in one transfer of a hundred took the rate to a twentieth](rare-second-id-ended-all-ranks.md) | fixed |
 | promise | [A client whose machine had rebooted kept its locks](rebooted-client-keeps-its-locks.md) | fixed |
 | promise | [A replay read all that a log kept for a backup](replay-read-what-was-kept-for-a-backup.md) | fixed |
 | promise | [A recovery waited for ever for a page that all stores had lost](replay-waits-for-a-lost-page.md) | fixed |
@@ -909,6 +929,8 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [The simulator audited before a queued request had run](simulator-audited-before-a-queued-request.md) | fixed |
 | promise | [A sound node stayed on probation](sound-node-stays-on-probation.md) | fixed |
 | promise | [A timeout did not end a spill's or a slot's wait for the log](timeout-waits-for-a-slow-log.md) | fixed |
+| promise | [Traced transfers never shared a hot row](traced-transfers-never-share-a-hot-row.md) | fixed |
+| promise | [Two hot rows kept each other's chains going](two-hot-rows-kept-each-others-chains.md) | fixed |
 | promise | [Unused channels held up a node's notifications](unused-channels-hold-up-notifications.md) | fixed |
 | promise | [A large statement waited twice for a page](wait-for-a-page-outlasts-its-bound.md) | fixed |
 | promise | [Inserts with ordered ids fell into waves after every epoch](waves-after-a-jump-of-the-ids.md) | fixed |
@@ -926,6 +948,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A materialized view that reads itself lost its earlier rows at REFRESH](refresh-reads-its-own-view-empty.md) | refused |
 | loss | [A value was committed that could never be read again](stored-value-was-unreadable.md) | fixed |
 | loss | [An upgrade rewrote booked values, or closed their table](upgrade-rewrote-booked-values.md) | fixed |
+| wrong | [The array of a table's rows had no type, and two types could share a name](arrays-of-rows-had-no-type.md) | fixed |
 | wrong | [A bare `tableoid` was that of the query's first table](bare-tableoid-took-the-first-table.md) | fixed |
 | wrong | [A `name` of over 63 bytes was cut in binary format](binary-name-was-cut.md) | fixed |
 | wrong | [A call ignored its arguments' domains](calls-ignored-domains.md) | fixed |
@@ -955,6 +978,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [Fixes of the binder and of copied definitions brought five bugs](fixes-of-the-binder-brought-bugs.md) | fixed |
 | wrong | [A foreign key's check that had waited accepted another row under its parent's key](foreign-key-accepted-another-parent.md) | fixed |
 | wrong | [Foreign keys stayed off after ENABLE TRIGGER ALL, and new ones began off](foreign-keys-stayed-disabled.md) | fixed |
+| wrong | [Four rare statements silently differed from PostgreSQL](four-silent-differences.md) | fixed |
 | wrong | [A function in FROM ran again for each outer row](function-in-from-ran-for-each-outer-row.md) | fixed |
 | wrong | [BEFORE UPDATE triggers saw a stale generated value, and USING could overwrite one](generated-value-in-triggers-and-using.md) | fixed |
 | wrong | [A group under `{0}` gave the whole match](group-that-is-never-repeated.md) | fixed |
@@ -1046,6 +1070,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A volatile subquery that reads no outer row was dropped, or ran twice](volatile-subquery-was-dropped.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
+| stop | [A COMMIT scanned the table for each mended orphan](commit-scanned-for-each-mended-orphan.md) | fixed |
 | stop | [A regular expression with thousands of groups took gigabytes and a minute](groups-of-a-regular-expression-take-gigabytes.md) | fixed |
 | stop | [Changes that are instant in PostgreSQL rewrote or read the table](instant-migration-rewrites-the-table.md) | fixed |
 | stop | [REFRESH MATERIALIZED VIEW failed once the view had a megabyte of rows](large-refresh-failed.md) | fixed |
@@ -1061,6 +1086,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [ANALYZE of several tables deadlocked with migrations, and ignored SKIP_LOCKED](analyze-still-deadlocks-and-waits.md) | fixed |
 | promise | [A cascade took a row that its trigger had changed, and an increment skipped a check that had changed](cascade-or-increment-passed-what-had-changed.md) | fixed |
 | promise | [A concurrent index on the live partition failed payments with 40P01](concurrent-index-deadlocks-payments.md) | fixed |
+| promise | [A cursor that was to be planned for all its rows was planned for some](cursor-for-all-rows-was-planned-for-some.md) | fixed |
 | promise | [A deferred check failed where PostgreSQL has none](deferred-check-knows-no-row.md) | fixed |
 | promise | [A deferred unique check came before the trigger that mends it](deferred-unique-check-comes-too-early.md) | fixed |
 | promise | [A ledger's everyday queries read whole tables](everyday-queries-lose-their-indexes.md) | fixed |
@@ -1068,6 +1094,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [A statement was rolled back because its client had exited](exited-client-loses-its-statement.md) | fixed |
 | promise | [A finished portal refused FETCH, and an empty one a second Execute](finished-portal-could-not-be-asked-again.md) | fixed |
 | promise | [A cursor that can't scroll failed at MOVE 0, and allowed FETCH PRIOR at its start](forward-cursor-could-not-stay.md) | fixed |
+| promise | [Four small faults that drivers and loads met](four-small-faults-that-drivers-and-loads-met.md) | fixed |
 | promise | [An index could be attached with a partition's bounds](index-attached-with-bounds.md) | fixed |
 | promise | [A joined column took one side's domain](joined-column-takes-one-sides-domain.md) | fixed |
 | promise | [A cursor FOR UPDATE met READ ONLY at its first FETCH](locking-cursor-was-judged-late.md) | fixed |
@@ -1155,6 +1182,7 @@ Of 1054: 1024 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [An address in `--stores` where no store ran hid the store of that position](unused-address-hides-a-store.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
 | stop | [Stores were made voters just as they had to heal a lost zone](voters-are-added-while-a-zone-is-silent.md) | fixed |
+| stop | [A store that woke from a pause waited for good for a dead one](woken-store-wrote-off-a-dead-one.md) | fixed |
 | stop | [A write waited without end for a page that could not be read](write-waits-for-a-page.md) | fixed |
 | promise | [A node's first 08007 raised no alert](alert-misses-the-first-unknown-outcomes.md) | fixed |
 | promise | [During a long statement, a join or a restart of the stores evicted healthy nodes](busy-thread-makes-no-links.md) | fixed |
