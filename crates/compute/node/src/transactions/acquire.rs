@@ -447,9 +447,7 @@ impl Acquisition {
             if let Premise::Successor { may_follow, after, .. } = &mut want.premise {
                 // All who came after it in a chain would go at a demoted node's pace.
                 *may_follow = waits && !shard.standing.is_demoted;
-                if !waits {
-                    *after = Box::default();
-                }
+                *after = if waits { asker.chains.forecasters() } else { Box::default() };
             }
             let ticket = ticket_at(self.first, index);
             if want.may_be_local()
@@ -608,7 +606,6 @@ impl Transaction {
                     turn = Turn::Lazy { may_have_turn: *may_have_turn, is_holding: false };
                     premise = Premise::Allows { increment: increment.clone(), is_exclusive: true };
                 }
-                Premise::Successor { after, .. } => *after = self.chains.forecasters(),
                 Premise::Late => premise = Premise::AbsentSince(self.began),
                 _ => {}
             }
