@@ -12,6 +12,7 @@ pub mod intents;
 pub mod lazy_replay;
 pub mod lazy_turns;
 pub mod leases;
+pub mod mixed_claims;
 pub mod ordered_ids;
 pub mod register;
 pub mod retiring;

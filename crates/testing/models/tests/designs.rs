@@ -3,7 +3,7 @@
 mod common;
 
 use common::expect_violation;
-use tidepool_models::{lazy_turns, ordered_ids, refute, verify};
+use tidepool_models::{lazy_turns, mixed_claims, ordered_ids, refute, verify};
 
 fn ordered_ids(without: Option<ordered_ids::Safeguard>) -> ordered_ids::OrderedIds {
     ordered_ids::OrderedIds { without, ids: 7 }
@@ -27,6 +27,16 @@ fn ordered_ids_need_each_safeguard() {
         RegisterAgain,
     ] {
         expect_violation(safeguard, refute(ordered_ids(Some(safeguard))));
+    }
+}
+
+#[test]
+fn mixed_claims_are_safe_and_need_each_safeguard() {
+    use mixed_claims::Safeguard::*;
+    let model = |without| mixed_claims::MixedClaims { without, numbers: 9 };
+    println!("mixed claims: {} states", verify(model(None)));
+    for safeguard in [HeedTheFloor, DrawAgainIfMixed, NumberMixedClaims, NameClaims] {
+        expect_violation(safeguard, refute(model(Some(safeguard))));
     }
 }
 
