@@ -126,10 +126,6 @@ shortcuts! {
     LazyReplay = lazy_replay, OFF, Live;
     /// A second run assumes the opposite of the premise that was wrong, and a rollback shares its rows as a commit does.
     SecondGuesses = second_guesses, ON, Live;
-    /// No course is guessed. It saves wasted ids, and is off because each transfer then runs twice (journal/courses.md).
-    AlwaysDry = always_dry, OFF, Live;
-    /// Every course is guessed. It saves dry runs, and is off because wrong guesses waste ids and trips (journal/courses.md).
-    NeverDry = never_dry, OFF, Live;
 
     /// For tests: shards choose as they do when they send much, but commit little.
     SeemBusy = seem_busy, OFF, Live;

@@ -98,7 +98,7 @@ impl CourseHabit {
 
 /// So that tests meet wrong guesses.
 fn always_guesses() -> bool {
-    Shortcut::SeemBusy.is_on() || Shortcut::SeemCrowded.is_on() || Shortcut::NeverDry.is_on()
+    Shortcut::SeemBusy.is_on() || Shortcut::SeemCrowded.is_on()
 }
 
 /// What a connection's earlier runs have found, until its request has been answered.
@@ -281,7 +281,7 @@ impl Transaction {
             return Way::Lock;
         }
         let guess = |draws| Way::Rank(Course { draws, ..Course::default() });
-        let is_usual = courses.streak.get() >= USUAL_AFTER && !Shortcut::AlwaysDry.is_on();
+        let is_usual = courses.streak.get() >= USUAL_AFTER;
         let is_crowded = || state.added_rows().any(|row| self.0.engine.is_crowded(row));
         let way = match (&lesson.course, &*courses.last.borrow()) {
             (Some(course), _) if course.draws[0].sequence == sequence => Way::Rank(course.clone()),
