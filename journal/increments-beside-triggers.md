@@ -40,4 +40,12 @@ Transfers a second on one hot row with a `bigserial`: 3 nodes, 90 clients, round
 | one that logs the id | 2,220 | 590 |
 | one for the statement | 2,370 | 540 |
 | a policy on the tenant, with `set_config` | 2,400 | 510 |
-| a condition that needs a glance | 800 to 910 | 380 to 450 |
+| a condition on another column, with a glance each time | 800 to 1,040 | 380 to 450 |
+| the same, with the last glance remembered, beside a twin of 2,410 | 1,710 to 2,060 | not timed |
+
+**A wrong guess.** We took a glance at the hot row to cost one round trip. It cost more than it saved: the same transfers had 1,170 to 1,300 through the row's chain.
+So a statement now remembers what it saw of its last 32 rows, and looks again only in a run that follows a refusal. What is left is the round trip that locks the payer, whose columns it has not seen.
+Such a statement also had no forecast, so a cold start took two seconds of 20 to 220 transfers. Its forecast now leaves out the CHECKs that are no guards.
+Leaving out such a WHERE too made it wait for a row that it does not match, so that one still starts slowly.
+
+**Not measured:** a condition on a column that others keep changing, such as `CHECK (debits <= credits)` with both hot. Its guard then keeps failing.

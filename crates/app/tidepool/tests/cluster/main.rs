@@ -123,6 +123,7 @@ mod standby;
 mod standby_sessions;
 mod standby_turns;
 mod starved_lockers;
+mod steady_columns;
 mod stores;
 mod strangers;
 mod stuck_logs;

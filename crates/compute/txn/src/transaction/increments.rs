@@ -105,6 +105,11 @@ impl Transaction {
         self.state().may_escrow()
     }
 
+    /// Whether an increment of the row would now be taken for granted. It is not in a run that follows its refusal.
+    pub fn may_assume_increment(&self, row: &RowKey) -> bool {
+        self.state().may_assume_increment(row)
+    }
+
     /// Whether others may write a row that it has added to, and commit first.
     pub fn shares_rows(&self) -> bool {
         self.state().shares_rows()

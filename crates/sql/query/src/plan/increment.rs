@@ -102,7 +102,9 @@ impl IncrementPlan {
 
     /// As a lock's forecast it leaves the writing to the operators, so it need only be right about the new row.
     pub fn forecast(modify: &Modify, lock: &Lock) -> Option<IncrementPlan> {
-        let update = RowUpdate::find(modify, lock)?;
+        let mut update = RowUpdate::find(modify, lock)?;
+        // Its tests must stay, since they keep it from waiting for a row that it does not match.
+        update.checks.retain(|it| is_guard(it, &modify.of));
         let foresees =
             |duty| Self::does_beside_triggers(duty) || matches!(duty, Duty::ReplicaIdentity);
         modify.layout.is_served_by(&[Event::Update], &update.assigned(), foresees).then_some(())?;

@@ -234,11 +234,20 @@ impl Incrementing {
                 Err(error) if error.engine.is_some() => return Err(error),
                 _ => return Ok(false),
             };
+        let may_recall = !steady.is_empty() && transaction.may_assume_increment(&at);
         let with_seen = match steady.is_empty() {
             true => None,
-            // A lock would bring the row in one round trip, so a second pays only where writers meet.
-            false if !transaction.is_contended(&at, *is_deferred) => return Ok(false),
+            false
+                if let Some(all) = may_recall.then(|| steady.recall(&at.key, given)).flatten() =>
+            {
+                Some(all)
+            }
             false => {
+                steady.remember(&at.key, None);
+                // A lock would bring the row in one round trip, so a second pays only where writers meet.
+                if !transaction.is_contended(&at, *is_deferred) {
+                    return Ok(false);
+                }
                 let seen = Box::pin(transaction.glance(&at)).await?;
                 let Some(all) = seen.and_then(|it| steady.parameters(table, given, &it)) else {
                     return Ok(false);
@@ -259,6 +268,9 @@ impl Incrementing {
                 .try_for_each(|it| it.prepare(layout, &inputs, &mut calls))?;
             Some(increment)
         });
+        with_seen
+            .iter()
+            .for_each(|all| steady.remember(&at.key, prepared.as_ref().map(|_| &all[..])));
         let Some(increment) = prepared else { return Ok(false) };
         if row.index.is_none() && transaction.foresee_refusal(&at, &increment).await? {
             return Ok(false);

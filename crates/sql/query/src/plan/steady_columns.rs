@@ -2,8 +2,11 @@
 //!
 //! If the statement does not name their values, it glances at the row. What it sees there is then as good as a parameter,
 //! since guards see to it that those columns are still the same when the increment is made.
+//!
+//! A glance at a hot row costs a round trip or more. So the last one stands in for the next, until an increment is refused for it.
 
-use tidepool_base::{Guard, Increment, Row};
+use parking_lot::Mutex;
+use tidepool_base::{Guard, Increment, Key, Row};
 use tidepool_catalog::Table;
 use tidepool_types::{Comparison, Type, Value};
 
@@ -12,11 +15,15 @@ use super::row_update::RowUpdate;
 use crate::expr::{Expr, Operation};
 use crate::node::Lock;
 
-#[derive(Debug, Default)]
+const MOST_ROWS_REMEMBERED: usize = 32;
+
+#[derive(Debug)]
 pub struct SteadyColumns {
     columns: Vec<u16>,
     /// The parameter that stands for the first.
     first_parameter: usize,
+    /// Their values in the rows that were last used, the latest last.
+    remembered: Mutex<Vec<(Key, Vec<Value>)>>,
 }
 
 impl SteadyColumns {
@@ -30,7 +37,8 @@ impl SteadyColumns {
         let whole = update.clone();
         let all = update.each_expr_mut().map(|it| &*it).chain(&*outputs).chain(&lock.recheck);
         let first_parameter = all.map(Expr::parameters_used).max().unwrap_or(0);
-        let mut steady = SteadyColumns { columns: Vec::new(), first_parameter };
+        let mut steady =
+            SteadyColumns { columns: Vec::new(), first_parameter, remembered: Mutex::default() };
         let new_value = |part: &Expr| Some(whole.new_value(whole.column_at(part.as_slot()?)?));
         outputs.iter_mut().for_each(|it| it.replace(&mut |part| new_value(part)));
 
@@ -98,6 +106,23 @@ impl SteadyColumns {
         let value = |&at: &u16| table.column(at).decode(seen.fields().nth(at.into())).ok();
         let given = given[..self.first_parameter].iter().cloned().map(Some);
         given.chain(self.columns.iter().map(value)).collect()
+    }
+
+    /// The same, from an earlier glance.
+    pub fn recall(&self, key: &Key, given: &[Value]) -> Option<Vec<Value>> {
+        let remembered = self.remembered.lock();
+        let (_, values) = remembered.iter().rfind(|it| it.0 == *key)?;
+        Some([&given[..self.first_parameter], values].concat())
+    }
+
+    /// With the parameters that have made an increment, or none.
+    pub fn remember(&self, key: &Key, parameters: Option<&[Value]>) {
+        let remembered = &mut *self.remembered.lock();
+        remembered.retain(|it| it.0 != *key);
+        remembered.extend(parameters.map(|it| (key.clone(), it[self.first_parameter..].to_vec())));
+        if remembered.len() > MOST_ROWS_REMEMBERED {
+            remembered.remove(0);
+        }
     }
 
     /// Adds the guards, unless a value is too wide for one.
