@@ -266,6 +266,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [Waiting with a commit in hand](waiting-with-a-commit-in-hand.md)
 - [One line for each row](one-line-for-each-row.md)
 - [Lazy turns](lazy-turns.md)
+- [Lazy drawers take their turns in rank](turns-in-rank.md)
 - [Doomed waiters leave at once](doomed-waiters.md)
 - [Races, compared with PostgreSQL](races-against-postgresql.md)
 - [The load generator, and auditing through failures](workload-generator.md)

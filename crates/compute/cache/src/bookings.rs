@@ -7,7 +7,8 @@
 //! |---|---|
 //! | A lazy increment | no booking, if all fit together |
 //! | One that takes its turn, or a commit that only adds | the earlier bookings that are *open*: their transactions wait for no lock, and have yet to come for their turns |
-//! | One that has had its turn, or shares the row in order to draw | no booking |
+//! | The same, if it has drawn an id under the row | those of them that have not, and the earlier ranks (`drawers.rs`) |
+//! | One that has had its turn, or is about to draw | no booking |
 //! | One that may be in the way of a booking's turn on another row | the open bookings |
 //! | Any other lock | all bookings, as it would for their locks |
 //!
@@ -20,6 +21,7 @@ use tidepool_base::{Key, TransactionId, mark, planted};
 use tidepool_btree::Leaf;
 use tidepool_protocol::{LockMode, Premise};
 
+use crate::drawers::Drawers;
 use crate::escrow::Terms;
 use crate::message::{Locks, Outcome, Ticket, Want};
 use crate::nomination::Grant;
@@ -29,6 +31,8 @@ use crate::row_locks::RowLocks;
 
 /// A waiter tells the search for deadlocks of only the first few bookings in its way.
 const MOST_REPORTED: usize = 16;
+/// A row counts as one under which ids are drawn until its line has been renewed this often without a draw.
+const LINES_AFTER_DRAW: i64 = 4;
 
 /// A booking's place in its row's line. It wraps around, and its bytes fit into the padding of a [`Want`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,11 +67,34 @@ pub enum Turn {
     /// After an eviction: the booking that had this place.
     Restore(Place),
     Take,
+    /// It makes its booking that of a drawer, and is granted nothing. An empty draw is only for the rank.
+    Draw {
+        is_empty: bool,
+    },
+    /// `Take`, for a drawer: see [`Turn::in_rank`]. With [`Want::is_ranked`] it has drawn before it came to this row, and joins the drawers now.
+    Ranked([u8; 8]),
     Pass,
+    /// What the owner makes of a lock whose transaction holds the row already, and not as a rank. Any drawers wait for that one.
+    Again,
     /// What the owner makes of `Take`. It waits for the open bookings before its own.
     Booked(Place),
     /// The same, of an increment that shares the row and has no booking. Any other lock gets this from [`RowLocks::reorder`].
     Unbooked(Place),
+}
+
+impl Turn {
+    pub fn in_rank(rank: u64) -> Turn {
+        Turn::Ranked(rank.to_le_bytes())
+    }
+
+    pub(crate) fn rank(self) -> Option<u64> {
+        if let Turn::Ranked(bytes) = self { Some(u64::from_le_bytes(bytes)) } else { None }
+    }
+
+    /// As its asker puts it.
+    pub fn is_taken(self) -> bool {
+        matches!(self, Turn::Take | Turn::Ranked(_))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,6 +103,7 @@ struct Booking {
     grant: Ticket,
     place: Place,
     is_open: bool,
+    is_of_drawer: bool,
     /// None once it has a reservation that counts instead.
     terms: Option<Terms>,
 }
@@ -83,6 +111,7 @@ struct Booking {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct BookingKind {
     is_open: bool,
+    is_of_drawer: bool,
     has_terms: bool,
 }
 
@@ -90,7 +119,8 @@ impl Member for Booking {
     type Kind = BookingKind;
 
     fn kind(&self) -> BookingKind {
-        BookingKind { is_open: self.is_open, has_terms: self.terms.is_some() }
+        let Booking { is_open, is_of_drawer, .. } = *self;
+        BookingKind { is_open, is_of_drawer, has_terms: self.terms.is_some() }
     }
 
     fn transaction(&self) -> TransactionId {
@@ -109,6 +139,9 @@ pub struct Bookings {
     last: Place,
     /// How far `last` has moved in all, which does not wrap around.
     distance: i64,
+    drawers: Option<Box<Drawers>>,
+    /// The `distance` up to which a booking is told that it is among drawers.
+    drawn_until: i64,
 }
 
 impl Want {
@@ -126,13 +159,15 @@ impl Want {
     }
 
     /// Whether it only adds to the row, and waits for the booking at this place. Later increments need not wait behind it.
+    /// Nor need they behind a drawer, which none of them can pass.
     pub(crate) fn is_passable(&self, first_open: Option<Place>) -> bool {
         matches!((self.turn, first_open), (Turn::Booked(own) | Turn::Unbooked(own), Some(open)) if open.is_before(own))
             && self.shares_row()
+            || self.turn.rank().is_some()
     }
 
     pub(crate) fn takes_turn(&self) -> bool {
-        matches!(self.turn, Turn::Booked(_))
+        matches!(self.turn, Turn::Booked(_) | Turn::Ranked(_))
     }
 }
 
@@ -204,9 +239,11 @@ impl Bookings {
 
     /// The first few that a lock must wait for.
     pub fn blockers(&self, want: &Want) -> impl Iterator<Item = TransactionId> {
+        let rank = want.turn.rank();
         let (before, only_open) = match want.turn {
             _ if planted!(sql_commit_passes_open_booking) => (None, false),
             Turn::Booked(own) | Turn::Unbooked(own) => (Some(own), true),
+            Turn::Ranked(_) => (rank.and_then(|it| self.drawers.as_ref()?.place_of(it)), true),
             // One that shares the row has come before there were any.
             Turn::Ordinary if want.shares_row() => (None, false),
             Turn::Ordinary | Turn::Holding if want.mode.conflicts_with(LockMode::NoKeyUpdate) => {
@@ -214,42 +251,138 @@ impl Bookings {
             }
             _ => (None, false),
         };
-        (self.all.in_order(move |it| it.is_open || !only_open))
+        let counts = move |it: BookingKind| {
+            (it.is_open || !only_open) && !(it.is_of_drawer && rank.is_some())
+        };
+        (self.all.in_order(counts))
             .take_while(move |it| before.is_some_and(|own| it.place.is_before(own)))
             .map(|it| it.transaction)
             .take(MOST_REPORTED)
     }
 
+    /// The first few that a lock must wait for because they have drawn. It can't pass those to end a deadlock.
+    pub fn drawers_before(&self, want: &Want) -> impl Iterator<Item = TransactionId> {
+        let drawers = self.drawers.as_deref();
+        let in_rank = drawers.zip(want.turn.rank());
+        let is_outsider = !want.is_ranked
+            && want.mode.conflicts_with(LockMode::NoKeyUpdate)
+            && !matches!(want.turn, Turn::Lazy { .. } | Turn::Restore(_) | Turn::Again)
+            && !planted!(sql_writer_passes_drawers);
+        (in_rank.into_iter().flat_map(|(drawers, rank)| drawers.before(rank, want.shares_row())))
+            .chain(drawers.filter(|_| is_outsider).into_iter().flat_map(Drawers::all))
+            .take(MOST_REPORTED)
+    }
+
     #[inline]
     pub fn block(&self, want: &Want) -> bool {
-        !self.is_empty() && self.blockers(want).next().is_some()
+        !self.is_empty()
+            && (self.blockers(want).next().is_some() || self.drawers_before(want).next().is_some())
+    }
+
+    /// Whether a commit's turn waits here for bookings, whoever holds the row.
+    pub fn hold_up_commit(&self, want: &Want) -> bool {
+        match want.turn {
+            Turn::Ranked(_) => want.shares_row() && self.block(want),
+            _ => want.is_passable(self.first_open()),
+        }
+    }
+
+    fn are_drawn_under(&self) -> bool {
+        self.distance <= self.drawn_until
+    }
+
+    /// See [`Outcome::AmongDrawers`].
+    pub fn send_for_rank(&self, want: &Want) -> bool {
+        matches!(want.turn, Turn::Booked(_))
+            && want.shares_row()
+            && self.drawers.is_some()
+            && self.are_drawn_under()
+    }
+
+    fn is_drawer(&self, transaction: TransactionId) -> bool {
+        self.drawers.as_ref().is_some_and(|it| it.has(transaction))
+    }
+
+    pub fn add_drawer(&mut self, caller: Caller, is_empty: bool) -> Outcome {
+        let Caller { transaction, ticket, .. } = caller;
+        let Some(&Booking { place, .. }) = self.all.of(transaction).next() else {
+            return Outcome::Refused;
+        };
+        if !is_empty {
+            self.drawn_until = self.distance + LINES_AFTER_DRAW * self.len() as i64;
+        }
+        self.drawers.get_or_insert_default().add(transaction, ticket, place);
+        self.all.change_own(transaction, |it| !it.is_of_drawer, |it| it.is_of_drawer = true);
+        Outcome::Granted(None)
+    }
+
+    fn release_drawer(&mut self, transaction: TransactionId, released: Locks) {
+        let Some(drawers) = &mut self.drawers else { return };
+        drawers.release(transaction, released);
+        if !drawers.has(transaction) {
+            self.all.change_own(transaction, |it| it.is_of_drawer, |it| it.is_of_drawer = false);
+        }
+        self.drawers.take_if(|it| it.is_empty());
+    }
+
+    pub fn note_rank(&mut self, transaction: TransactionId, rank: u64) {
+        self.drawers.iter_mut().for_each(|it| it.note_rank(transaction, rank));
     }
 
     /// Says whether that changes anything.
     pub fn set_open(&mut self, transaction: TransactionId, is_open: bool) -> bool {
+        if let Some(drawers) = &mut self.drawers {
+            // Whoever passed it would take its rank away.
+            if drawers.has_rank_of(transaction) {
+                return false;
+            }
+            drawers.set_waiting(transaction, !is_open);
+        }
         self.all.change_own(transaction, |it| it.is_open != is_open, |it| it.is_open = is_open) > 0
     }
 
     /// For a transaction that has been granted a reservation.
-    pub fn note_reserved(&mut self, transaction: TransactionId) {
+    pub fn note_reserved(&mut self, transaction: TransactionId, want: &Want) {
+        if want.turn.rank().is_some() && want.shares_row() {
+            self.drawers.iter_mut().for_each(|it| it.note_sharing(transaction));
+            self.all.change_own(transaction, |it| it.is_open, |it| it.is_open = false);
+        }
         self.all.change_own(transaction, |it| it.terms.is_some(), |it| it.terms = None);
     }
 
     pub fn release(&mut self, transaction: TransactionId, released: Locks) {
+        self.release_drawer(transaction, released);
         self.all.remove_own(transaction, |it| released.include(it.grant, LockMode::NoKeyUpdate));
     }
 }
 
 impl RowLocks {
     /// For a lock that arrives at a row with bookings. Says whether others may have been waiting for that.
-    pub fn line_up(&mut self, transaction: TransactionId, want: &mut Want) -> bool {
+    pub fn line_up(&mut self, caller: Caller, want: &mut Want) -> bool {
+        let transaction = caller.transaction;
         let booked = want.names(transaction).flat_map(|name| self.bookings.all.entries_of(name));
         let place = booked.min_by_key(|(rank, _)| *rank).map(|(_, it)| it.place);
+        if want.is_ranked && want.turn.rank().is_some() && !self.bookings.is_drawer(transaction) {
+            self.bookings.add_drawer(caller, true);
+        }
+        match want.turn.rank() {
+            Some(rank) if self.bookings.is_drawer(transaction) => {
+                self.bookings.note_rank(transaction, rank)
+            }
+            // Its draw has come to nothing, or an eviction has taken its rank.
+            _ if want.turn.is_taken() => {
+                self.bookings.release_drawer(transaction, Locks::All);
+                want.turn = Turn::Take;
+            }
+            _ => {}
+        }
         let was_open = want.turn == Turn::Take && self.bookings.set_open(transaction, false);
+        want.is_ranked |= want.names(transaction).any(|it| self.bookings.is_drawer(it));
         let held = want.names(transaction).flat_map(|name| self.holders.of(name));
         let is_ranked = held.filter(|it| it.kind().is_writer()).map(|it| it.is_ranked).max();
         want.is_ranked |= want.shares_row() && is_ranked == Some(true);
         want.turn = match (want.turn, place) {
+            (Turn::Ordinary | Turn::Holding, _) if is_ranked == Some(false) => Turn::Again,
             (Turn::Take, Some(place)) => Turn::Booked(place),
             (Turn::Take, None) | (Turn::Ordinary | Turn::Holding, Some(_)) => Turn::Pass,
             (Turn::Ordinary | Turn::Holding, None) if is_ranked.is_some() => Turn::Pass,
@@ -258,7 +391,7 @@ impl RowLocks {
             }
             (other, _) => other,
         };
-        was_open
+        was_open || matches!(want.turn, Turn::Draw { .. } | Turn::Ranked(_))
     }
 
     /// Ends a deadlock in which `waiting` waits for a booking, if it still does. That booking goes to the end of the line.
@@ -321,7 +454,16 @@ impl RowLocks {
                 _ => return Some(Outcome::Refused),
             },
         };
-        let place = self.bookings.join(Booking { transaction, grant, place, is_open: true, terms });
-        Some(Outcome::Booked(place, leaf.newest(key).1))
+        let is_of_drawer = self.bookings.is_drawer(transaction);
+        let place = self.bookings.join(Booking {
+            transaction,
+            grant,
+            place,
+            is_open: true,
+            is_of_drawer,
+            terms,
+        });
+        let is_among_drawers = self.bookings.are_drawn_under();
+        Some(Outcome::Booked { place, changed: leaf.newest(key).1, is_among_drawers })
     }
 }

@@ -85,8 +85,11 @@ impl Owner {
             match message {
                 Message::Answer(answer) => {
                     use Outcome::{Booked, Chained, Entered, Granted, Shared};
-                    if let Granted(_) | Shared { .. } | Entered(_) | Chained { .. } | Booked(..) =
-                        answer.outcome
+                    if let Granted(_)
+                    | Shared { .. }
+                    | Entered(_)
+                    | Chained { .. }
+                    | Booked { .. } = answer.outcome
                     {
                         self.granted.push(answer.transaction);
                     }

@@ -192,6 +192,10 @@ impl PageCache {
                 let reorder = |row: &mut RowLocks| _ = row.reorder((transaction, waiting), blocker);
                 locks.change_bookings(&key, leaf(page), outbox, reorder);
             }
+            Action::RankBooking { key, rank } => {
+                let note = |row: &mut RowLocks| row.bookings.note_rank(transaction, rank);
+                locks.change_bookings(&key, leaf(page), outbox, note);
+            }
             Action::OpenBooking { key, is_open } => {
                 locks.change_bookings(&key, leaf(page), outbox, |row| {
                     _ = row.bookings.set_open(transaction, is_open)

@@ -21,6 +21,7 @@ mod departures;
 mod detour;
 mod directory;
 mod dispatch;
+mod drawers;
 mod dropped;
 mod epoch;
 mod escrow;

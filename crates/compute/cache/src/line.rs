@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidepool_base::{TransactionId, planted};
 use tidepool_protocol::Premise;
 
+use crate::bookings::Turn;
 use crate::message::{Outcome, Want};
 use crate::roster::Member;
 use crate::row_locks::{Holder, HolderKind, RowLocks};
@@ -83,6 +84,7 @@ impl HolderKind {
             _ if self.is_ranked != want.is_ranked && !planted!(sql_rank_shares_with_all) => {
                 self.may_mix && want.may_mix
             }
+            _ if matches!(want.turn, Turn::Draw { .. }) => true,
             (Premise::Allows { is_exclusive, .. }, Effect::Increment, Awaits::All(needed)) => {
                 self.state >= needed || self.is_shared && !is_exclusive
             }

@@ -256,6 +256,8 @@ impl LockTable {
     /// Comes before [`Self::lock`]: see `followers.rs`.
     pub fn sends_to_chain(&mut self, key: &Key, want: &Want, now: Round) -> bool {
         (want.is_ranked || matches!(want.premise, Premise::Successor { .. }))
+            // One that is open to its client can follow no one.
+            && !matches!(want.turn, Turn::Draw { .. } | Turn::Ranked(_))
             && self
                 .locks
                 .rows
@@ -283,7 +285,7 @@ impl LockTable {
         }
         let row = self.locks.rows.get_or_insert_with(key, RowLocks::default);
         self.hoards.note_request(transaction, key);
-        let ends_waits = !row.bookings.is_empty() && row.line_up(transaction, want);
+        let ends_waits = !row.bookings.is_empty() && row.line_up(caller, want);
         let (key, want) = (&*key, &*want);
         if want.awaits != Awaits::Sharers {
             row.make_way_for(transaction);
@@ -315,7 +317,7 @@ impl LockTable {
             false => Outcome::Busy,
         };
         // A commit waits for the bookings of all its rows at once. It hears "busy" if a holder is in its way after that.
-        let waits = *wait || want.takes_turn() && want.is_passable(row.bookings.first_open());
+        let waits = *wait || want.takes_turn() && row.bookings.hold_up_commit(want);
         let Some(outcome) = outcome.or_else(|| (!waits).then(busy)) else {
             let key = key.clone();
             let is_upgrade = row.is_upgrade(transaction, want);
@@ -333,7 +335,7 @@ impl LockTable {
                 | Outcome::Entered(_)
                 | Outcome::Shared { .. }
                 | Outcome::Chained { .. }
-                | Outcome::Booked(..)
+                | Outcome::Booked { .. }
         );
         outbox.answer(caller, outcome);
         if want.may_take_row() && !row.waiters.is_empty() {
@@ -1011,6 +1013,7 @@ impl LockTable {
                 let earlier = waits.len();
                 let behind_booking = |blocker| Wait { is_for_booking: true, ..wait(blocker) };
                 waits.extend(row.bookings.blockers(waiter.want()).map(behind_booking));
+                waits.extend(row.bookings.drawers_before(waiter.want()).map(wait));
                 let own = row.holders.of(transaction).take_while(|_| is_crowd && waiter.is_upgrade);
                 let held = own.map(|it| it.mode).max();
                 let modes = (held, waiter.want().mode);

@@ -116,6 +116,11 @@ pub enum Action {
         waiting: Ticket,
         blocker: TransactionId,
     },
+    /// The transaction has drawn under the row, and got this rank (`drawers.rs`).
+    RankBooking {
+        key: Key,
+        rank: u64,
+    },
     /// A transaction closes its bookings for as long as it waits for a lock, whose holder may be waiting for them.
     OpenBooking {
         key: Key,
@@ -259,6 +264,7 @@ impl Action {
             | Action::Cancel { key, .. }
             | Action::Reorder { key, .. }
             | Action::OpenBooking { key, .. }
+            | Action::RankBooking { key, .. }
             | Action::Release { key, .. }
             | Action::Advance { key, .. }
             | Action::Offer { key, .. }
@@ -302,6 +308,7 @@ impl Action {
             | Action::Cancel { key, .. }
             | Action::Reorder { key, .. }
             | Action::OpenBooking { key, .. }
+            | Action::RankBooking { key, .. }
             | Action::Release { key, .. }
             | Action::Pledge { key, .. }
             | Action::Redeem { key, .. }
@@ -518,6 +525,8 @@ pub struct Want {
     pub most_bytes: Option<u32>,
     /// Its transaction has gone on ahead of the lock, and is to be sent back from a long wait (`stalls.rs`).
     pub is_ahead: bool,
+    /// An increment that would take an ordinary lock if it were refused: see [`Outcome::RefusedInPlace`].
+    pub keeps_place: bool,
 }
 
 /// Whether a waiter still wants the row once another has written it.
@@ -551,6 +560,7 @@ impl Want {
             outwaits_ended: false,
             most_bytes: None,
             is_ahead: false,
+            keeps_place: false,
         }
     }
 
@@ -678,8 +688,16 @@ pub enum Outcome {
         /// Nothing that was asked for beside it will do then.
         is_mixed: bool,
     },
+    /// An increment has waited, and no longer fits. It has been granted an ordinary lock instead, ahead of those who came after it.
+    RefusedInPlace,
+    /// `Refused`, to a commit's turn that has no rank on a row under which others keep drawing. It had better come again with one.
+    AmongDrawers,
     /// A lazy increment has this place in its row's line (`bookings.rs`). The row was last written at that time.
-    Booked(Place, Timestamp),
+    Booked {
+        place: Place,
+        changed: Timestamp,
+        is_among_drawers: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

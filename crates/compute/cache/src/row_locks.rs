@@ -164,7 +164,9 @@ impl RowLocks {
         match want.turn {
             Turn::Lazy { may_have_turn: true, .. } if !is_blocked && self.bookings.is_empty() => {}
             Turn::Lazy { .. } | Turn::Restore(_) => return self.book(caller, key, want, leaf),
+            _ if self.bookings.send_for_rank(want) => return Some(Outcome::AmongDrawers),
             _ if is_blocked => return None,
+            Turn::Draw { is_empty } => return Some(self.bookings.add_drawer(caller, is_empty)),
             _ => {}
         }
         let mut outcome = Outcome::Granted(None);
@@ -250,7 +252,7 @@ impl RowLocks {
                 {
                     return None;
                 }
-                self.bookings.note_reserved(transaction);
+                self.bookings.note_reserved(transaction, want);
                 holder.reservation = Some(terms);
                 (holder.is_shared, holder.state) = (!is_exclusive, want.state);
                 let unstamped = self.unstamped_before(transaction, holder.is_shared);

@@ -1,14 +1,15 @@
 //! A row's queue: where a newcomer stands in it, and whose turn is next.
 //!
-//! From the front: those that hold the row already, those that come for a booking's turn in the order of their bookings, and all others.
+//! From the front: those that hold the row already, those that come for a booking's turn in the order of their bookings,
+//! the drawers in the order of their ranks, and all others.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidepool_base::{Edit, Incarnation, Key, Shortcut, Timestamp, TransactionId};
+use tidepool_base::{Edit, Incarnation, Key, Shortcut, Timestamp, TransactionId, mark};
 use tidepool_btree::Leaf;
 use tidepool_protocol::{LockMode, Premise};
 
-use crate::bookings::{Place, Turn};
+use crate::bookings::Turn;
 use crate::line::{Awaits, State};
 use crate::message::{Action, Interest, Operation, Outcome, Want};
 use crate::nomination::Grant;
@@ -30,7 +31,8 @@ const MOST_TRIES_OF_A_KIND: usize = 8;
 /// Where each part of the queue starts.
 const UPGRADES: Rank = 1 << 120;
 const TURNS: Rank = 2 << 120;
-const OTHERS: Rank = 3 << 120;
+const DRAWERS: Rank = 3 << 120;
+const OTHERS: Rank = 4 << 120;
 /// Between the last two waiters, and between one and the next that has joined it.
 const ROOM: Rank = 1 << 64;
 const ROOM_IN_A_RUN: Rank = 1 << 32;
@@ -145,6 +147,7 @@ impl RowLocks {
         let rank = match (waiter.is_upgrade, waiter.want().turn) {
             _ if waiter.absentees > 0 => front.map_or(UPGRADES, |it| it.min(UPGRADES)) - 1,
             (true, Turn::Booked(place)) => TURNS + self.bookings.rank_of(place),
+            (true, turn) if let Some(rank) = turn.rank() => DRAWERS + Rank::from(rank),
             (true, _) => {
                 let last = self.waiters.entries_through(TURNS - 1).next_back();
                 last.map_or(UPGRADES, |(rank, _)| rank + 1)
@@ -248,11 +251,11 @@ impl RowLocks {
     }
 
     fn serve_queue(&mut self, most_tries: usize, key: &Key, leaf: &Leaf, outbox: &mut Outbox) {
-        let (is_long, first_open) = (self.has_long_queue(), self.bookings.first_open());
+        let is_long = self.has_long_queue();
         // Between one holder and the next, all who share the row go in: that keeps the next from nothing but a read.
         if is_long && self.is_between_holders() {
             while let Some((rank, sharer)) = self.first_early_sharer()
-                && self.may_try(sharer, first_open)
+                && self.may_try(sharer)
                 && self.serve(rank, is_long, key, leaf, outbox)
             {}
         }
@@ -266,9 +269,10 @@ impl RowLocks {
             if has_stayers && !may_pass {
                 break;
             }
-            let (kind, is_passable) = (next.kind(), next.want().is_passable(first_open));
+            let kind = next.kind();
+            let is_passable = next.want().is_passable(self.bookings.first_open());
             from = rank + 1;
-            if self.may_try(next, first_open) && self.serve(rank, is_long, key, leaf, outbox) {
+            if self.may_try(next) && self.serve(rank, is_long, key, leaf, outbox) {
                 continue;
             }
             if !(waits_for_checks(kind.mode) && self.are_lockers_passed()) {
@@ -298,11 +302,12 @@ impl RowLocks {
     }
 
     /// If not, it stays as it is.
-    fn may_try(&self, waiter: &Waiter, first_open: Option<Place>) -> bool {
+    fn may_try(&self, waiter: &Waiter) -> bool {
         let Action::Lock { want, wait, .. } = &waiter.operation.action else { unreachable!() };
         let only_books = matches!(want.turn, Turn::Lazy { .. } | Turn::Restore(_));
-        !want.is_passable(first_open)
-            && (!wait || only_books || !self.blocks(waiter.operation.transaction, want))
+        self.bookings.send_for_rank(want)
+            || !self.bookings.hold_up_commit(want)
+                && (!wait || only_books || !self.blocks(waiter.operation.transaction, want))
     }
 
     /// Says whether the waiter has had its answer.
@@ -321,7 +326,28 @@ impl RowLocks {
         }
         let caller = waiter.operation.caller();
         let is_ready = waiter.absentees == 0;
-        match is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten() {
+        let mut outcome = is_ready.then(|| self.decide(caller, key, waiter.want(), leaf)).flatten();
+        if matches!(outcome, Some(Outcome::Refused))
+            && waiter.want().keeps_place
+            && waiter.is_reported()
+            && !is_long
+        {
+            let (want, lock) =
+                (waiter.want_mut(), Want::new(LockMode::NoKeyUpdate, Premise::Present));
+            *want = Want { keeps_place: true, incumbent_at: want.incumbent_at, ..lock };
+            outcome = self.decide(caller, key, want, leaf);
+        }
+        match outcome {
+            Some(Outcome::Granted(_))
+                if matches!(
+                    waiter.want(),
+                    Want { keeps_place: true, premise: Premise::Present, .. }
+                ) =>
+            {
+                mark!(refused_increment_keeps_its_place);
+                self.still_reports = 0;
+                outbox.answer(caller, Outcome::RefusedInPlace);
+            }
             Some(outcome) => {
                 self.still_reports = 0;
                 outbox.answer(caller, outcome);

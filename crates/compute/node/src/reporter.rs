@@ -59,6 +59,7 @@ impl Reporter {
         self.waits =
             shard.cache.report_waits(shard.patience.for_stall(shard.config.round_interval));
         shard.table_locks.report_waits(shard.me, transactions.entering(), &mut self.waits);
+        self.waits.append(&mut shard.held_draws);
         let is_scribe = shard.config.serves_feed && scribe(&shard.standing.view) == Some(shard.me);
         let [needed_after, spooled_through] = [&mut self.retention, &mut self.spooling].map(|it| {
             if is_scribe {

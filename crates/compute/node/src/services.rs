@@ -23,6 +23,7 @@ use crate::standing::{Departure, EVICTED, LEAVING, NO_LEASE, NO_LOG, Standing};
 use crate::table_locks::TableLocks;
 use crate::traffic::Traffic;
 use crate::transactions::ranking::ChainedRows;
+use crate::transactions::turns::MutexTrees;
 use crate::transport::merge::Part;
 use crate::transport::message::{Barrier, Headway, Message};
 use crate::transport::outgoing::Outgoing;
@@ -77,6 +78,9 @@ pub struct Services {
     pub patience: Patience,
     pub crowds: Crowds,
     pub chained_rows: ChainedRows,
+    pub mutex_trees: MutexTrees,
+    /// At the coordinator: the waits of draws, for its next report.
+    pub held_draws: Vec<tidepool_cache::Wait>,
     pub traffic: Traffic,
 }
 
@@ -99,6 +103,8 @@ impl Services {
             config,
             crowds: Crowds::default(),
             chained_rows: ChainedRows::default(),
+            mutex_trees: MutexTrees::default(),
+            held_draws: Vec::new(),
             traffic: Traffic::default(),
             patience: Patience::default(),
             me,

@@ -65,6 +65,11 @@ pub struct Draw {
     pub most: u64,
 }
 
+impl Draw {
+    /// It only brings a rank.
+    pub const NOTHING: Draw = Draw { sequence: TreeId(0), most: 0 };
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SequenceCall {
     /// Up to this many values, and none if the stock is used up.
@@ -90,6 +95,16 @@ pub struct Dispensed {
     pub wanted: u64,
     /// In the answer to a [`SequenceCall::Peek`]: how many stocks have come.
     pub stocks: u64,
+}
+
+impl Dispensed {
+    /// For a draw that has not come to the dispenser.
+    pub const NOTHING: Dispensed = Dispensed {
+        generation: Generation::NONE,
+        values: Values { next: 0, step: 1, count: 0 },
+        wanted: 0,
+        stocks: 0,
+    };
 }
 
 pub struct Dispenser {

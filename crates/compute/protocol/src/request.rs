@@ -177,10 +177,12 @@ pub enum Request {
         locks: Vec<KeyLock>,
         /// They are refused if a row may have left its key after this: see [`Booking::since`].
         since: Option<Timestamp>,
-        /// The next request, or else this says nothing. The locks are then shared reservations, which wait for no booking, and their holders commit in the order of their draws,
-        /// as after [`Request::Rank`]. But it may go on to anything, and if it is overtaken it fails with [`crate::EngineError::LostTurn`].
+        /// The next request, or else this says nothing. The locks then reserve nothing. They keep the rows for those who draw under them, who take their turns and commit
+        /// in the order of their first draws. It may go on to anything. A further draw is `Refused` if a later one of those has drawn from that sequence.
         draw: Option<crate::Draw>,
     },
+    /// For one that has had no turn since the draw of a [`Request::TakeTurns`], and has shown no one the value. It may then get another rank.
+    GiveUpRank,
     /// Keeps pages from forgetting the deletions after this time, while the transaction lasts. The reply is `Unlocked`.
     KeepMarks(Timestamp),
     /// Takes the transaction out of all chains, before it shows anything to its client: it waits
@@ -301,14 +303,17 @@ pub enum Reply {
     Dispensed(crate::Dispensed),
     /// With the later draws of a [`Request::Rank`], each with its sequence.
     DispensedAhead(crate::Dispensed, Vec<(TreeId, crate::Dispensed)>),
-    /// To the draw of a [`Request::TakeTurns`], if it has given the transaction its one rank.
+    /// To the draw of a [`Request::TakeTurns`], if it has given the transaction its rank, and to all later ones.
     DispensedInTurn(crate::Dispensed),
     /// To the `Acquire` after a [`Request::Rank`]: it has taken nothing, and had better lock those rows.
+    /// To the [`Request::TakeTurns`] of a commit: it has taken nothing, and is to ask again with a rank.
     Unranked,
     Committed,
     /// A reservation or a claim did not hold: the row is missing, present or fails a guard. An
     /// ordinary lock will tell exactly which. After `Commit`, nothing was committed.
     Refused,
+    /// `Refused`, to a request with one increment, which has waited. It holds an ordinary lock on that row instead, so that it keeps its place.
+    RefusedInPlace,
     /// `Refused`, after a wait without a snapshot, because one of these rows may leave its key or has left it.
     TurnedAway(Vec<Awaited>),
 }
@@ -321,6 +326,8 @@ pub struct Booking {
     pub increment: Arc<Increment>,
     /// Any row that has come to the key after this is another. Pages keep the marks that tell.
     pub since: Timestamp,
+    /// Others have just drawn ids under the row. It can commit beside those only with a rank.
+    pub is_among_drawers: bool,
 }
 
 /// A row that a statement has waited for. Any row that has come to its key after `since` is another.

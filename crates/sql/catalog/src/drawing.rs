@@ -168,7 +168,7 @@ impl CatalogSession {
         sequence: &Sequence,
         position: SequencePosition,
     ) -> Result<()> {
-        transaction.make_final().await?;
+        transaction.make_final_without_rank().await?;
         self.end_attempt();
         let sequence = self.hold(transaction, sequence).await?;
         transaction.wait_for(sequence::reset(&self.cache.engine, &sequence, position)).await??;

@@ -200,7 +200,7 @@ impl CatalogSession {
     }
 
     #[inline]
-    fn has_overlay(&self) -> bool {
+    pub(crate) fn has_overlay(&self) -> bool {
         !self.temporary.borrow().objects.is_empty() || self.draft.borrow().needs_overlay()
     }
 

@@ -207,6 +207,12 @@ impl Catalog {
         Reliance::Topics(self.database.0, self.stamp.asked.clone())
     }
 
+    /// The same, with other notes of what it is asked.
+    pub(crate) fn noting_in(&self, asked: Arc<tidepool_txn::TopicSet>) -> Catalog {
+        let (definitions, virtual_tables) = (self.definitions.clone(), self.virtual_tables.clone());
+        Catalog::new(self.database, Stamp::noting_in(asked), definitions, virtual_tables)
+    }
+
     /// With a connection's own changes.
     pub(crate) fn overlaid(&self, mut changes: Changes) -> Catalog {
         crate::type_links::link_own(&self.definitions, &mut changes);

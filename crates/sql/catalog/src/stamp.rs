@@ -30,7 +30,11 @@ pub(crate) fn unused_number() -> u64 {
 
 impl Stamp {
     pub fn new() -> Stamp {
-        Stamp { number: unused_number().into(), asked: Arc::default() }
+        Stamp::noting_in(Arc::default())
+    }
+
+    pub fn noting_in(asked: Arc<TopicSet>) -> Stamp {
+        Stamp { number: unused_number().into(), asked }
     }
 
     #[inline]

@@ -65,7 +65,6 @@ impl Session {
 
     /// Decides by the transaction's first query whether it speculates.
     fn begin_with(&mut self, transaction: &Transaction, first: &Rc<Parsed>) {
-        transaction.share_turn_habit(&first.drawing_habit);
         if self.can_rerun() && self.attempt.should_start(first) {
             transaction.speculate();
             transaction.share_habit(&first.drawing_habit);

@@ -9,6 +9,7 @@ pub mod handover;
 pub mod healing;
 pub mod inheritance;
 pub mod intents;
+pub mod lazy_draws;
 pub mod lazy_replay;
 pub mod lazy_turns;
 pub mod leases;

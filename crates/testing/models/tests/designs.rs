@@ -3,7 +3,7 @@
 mod common;
 
 use common::expect_violation;
-use tidepool_models::{lazy_turns, mixed_claims, ordered_ids, refute, verify};
+use tidepool_models::{lazy_draws, lazy_turns, mixed_claims, ordered_ids, refute, verify};
 
 fn ordered_ids(without: Option<ordered_ids::Safeguard>) -> ordered_ids::OrderedIds {
     ordered_ids::OrderedIds { without, ids: 7 }
@@ -62,5 +62,27 @@ fn lazy_turns_need_each_safeguard() {
         KeepPlaces,
     ] {
         expect_violation(safeguard, refute(lazy_turns::LazyTurns { without: Some(safeguard) }));
+    }
+}
+
+#[test]
+fn lazy_draws_are_safe() {
+    println!("lazy draws: {} states", verify(lazy_draws::LazyDraws { without: None }));
+}
+
+#[test]
+fn lazy_draws_need_each_safeguard() {
+    use lazy_draws::Safeguard::*;
+    for safeguard in [
+        KeepOthersOut,
+        PassLaterDrawers,
+        AwaitEarlierEnds,
+        AwaitEarlierShares,
+        AwaitUntoldRanks,
+        HoldTheStamp,
+        HoldLaterDraws,
+        RefuseOvertakenDraws,
+    ] {
+        expect_violation(safeguard, refute(lazy_draws::LazyDraws { without: Some(safeguard) }));
     }
 }

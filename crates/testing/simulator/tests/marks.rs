@@ -48,6 +48,9 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
 fn a_booking_meets_a_draw_a_read_a_deadlock_and_an_eviction() {
     let mut unreached = vec![
         "lazy_draw_is_ranked",
+        "draw_waits_for_an_earlier_rank",
+        "commit_is_ranked_among_drawers",
+        "rank_joins_a_later_row",
         "turns_are_taken",
         "booking_is_broken",
         "waiter_passes_booking",

@@ -117,6 +117,7 @@ impl Cause {
             Request::DrawEarly(_)
             | Request::DiscardDraw
             | Request::Rank { .. }
+            | Request::GiveUpRank
             | Request::ForgoRank
             | Request::Sequence(..) => Cause::Sequence,
         }

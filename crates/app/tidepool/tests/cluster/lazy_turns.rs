@@ -180,3 +180,60 @@ fn a_deadlock_through_an_advisory_lock_keeps_its_name() {
     let answers = [holder.query(ADVISORY).lines(), booker.lines()].concat();
     assert!(answers.contains(&"ERROR 40P01".to_owned()), "{answers:?}");
 }
+
+#[test]
+fn a_parent_is_locked_only_with_its_childs_turn() {
+    const CHILD: &str = "INSERT INTO notes VALUES (1, 1)";
+    let Pair { mut holder, mut booker, mut watcher, _cluster } = Pair::start();
+    run(&mut holder, "CREATE TABLE notes (id int PRIMARY KEY, account int REFERENCES accounts)");
+    for statements in [vec![MUTEX, CHILD], vec![&format!("{MUTEX}; {CHILD}")]] {
+        let mut book = |holder: &mut RawClient| {
+            run(holder, &format!("BEGIN; {MUTEX}"));
+            run(&mut booker, "BEGIN; SELECT 1");
+            statements.iter().for_each(|it| _ = run(&mut booker, it));
+        };
+        book(&mut holder);
+        assert_eq!(value(&mut holder, "SELECT id FROM accounts FOR UPDATE NOWAIT"), "1");
+        run(&mut holder, "DELETE FROM accounts; COMMIT");
+        assert_eq!(booker.query("COMMIT").lines(), ["ERROR 40001"]);
+        run(&mut holder, "INSERT INTO accounts VALUES (1, 100)");
+    }
+    for client in [&mut holder, &mut booker] {
+        run(client, &format!("BEGIN; {MUTEX}"));
+    }
+    run(&mut booker, CHILD);
+    run(&mut holder, "COMMIT");
+    run(&mut booker, "TABLE events");
+    assert_eq!(watcher.query("SELECT FROM accounts FOR UPDATE NOWAIT").lines(), ["ERROR 55P03"]);
+}
+
+#[test]
+fn an_increment_that_no_longer_fits_keeps_its_place() {
+    let Pair { mut holder, mut booker, mut watcher, _cluster: cluster } = Pair::start();
+    let mut payer = connect(&cluster, 1);
+    let debits = [
+        ("SET balance = greatest(balance - 70, 0) WHERE id = 1", "500"),
+        ("SET balance = balance - 70 WHERE id = 1 AND balance >= 70", "540"),
+    ];
+    for setting in ["committing", "lazy"] {
+        for client in [&mut holder, &mut booker, &mut payer] {
+            run(client, &format!("SET tidepool.increments = {setting}"));
+        }
+        for opening in ["SELECT 1", "BEGIN", "BEGIN; TABLE events"] {
+            for (debit, balance) in debits {
+                run(&mut holder, "UPDATE accounts SET balance = 100");
+                run(&mut holder, "BEGIN; UPDATE accounts SET balance = balance - 60 WHERE id = 1");
+                run(&mut booker, opening);
+                queue(&mut booker, &format!("UPDATE accounts {debit}"), &mut watcher);
+                let credit = "UPDATE accounts SET balance = balance + 500 WHERE id = 1";
+                queue(&mut payer, credit, &mut watcher);
+                run(&mut holder, "COMMIT");
+                assert!(booker.lines()[0].starts_with("UPDATE"));
+                run(&mut booker, "COMMIT");
+                assert_eq!(payer.lines(), ["UPDATE 1"]);
+                let found = value(&mut holder, "SELECT balance FROM accounts");
+                assert_eq!(found, balance, "{setting}, {opening}, {debit}");
+            }
+        }
+    }
+}

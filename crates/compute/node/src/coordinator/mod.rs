@@ -1,6 +1,7 @@
 //! What one shard, the coordinator, does for all: timestamps, sequences, chained commits, the watermark, and deadlocks.
 
 pub(crate) mod deadlock;
+mod draws_in_rank;
 mod numbers;
 mod passed;
 mod ranks;
@@ -42,6 +43,7 @@ impl Coordinator {
             Message::Sequence(call) => _ = numbers.serve_sequence(shard, from, call),
             Message::RankedCommit(commit) => numbers.serve_commit(shard, from, commit),
             Message::StepAside { rank } => numbers.step_aside(shard, rank),
+            Message::DrawsNoMore { rank } => numbers.end_draws(shard, rank, true),
             Message::Submission(submission) => {
                 sequencer.handle_submission(shard, numbers, from, submission)
             }
@@ -58,7 +60,9 @@ impl Coordinator {
         self.sequencer.review(shard);
         self.numbers.review_ranks(shard);
         self.numbers.ask_for_next_epoch_in_time(shard);
-        self.rounds.start_if_due(shard, self.numbers.issued());
+        if self.rounds.start_if_due(shard, self.numbers.issued()) {
+            self.numbers.review_draws(shard);
+        }
     }
 
     /// For the end of its epoch.

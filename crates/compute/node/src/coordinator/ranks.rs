@@ -206,7 +206,8 @@ impl<T> Ranks<T> {
         }
         rows.iter().for_each(|row| self.rows[row.index()][STAMPED] = *number);
         for row in claimed {
-            let newest = &mut self.rows[row.index()][CLAIMED];
+            // A heard one has passed the bookings of those that it may overtake.
+            let newest = &mut self.rows[row.index()][if *is_heard { STAMPED } else { CLAIMED }];
             *newest = (*newest).max(*number);
         }
         true

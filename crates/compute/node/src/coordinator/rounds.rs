@@ -40,14 +40,16 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    /// `issued` is the newest timestamp.
-    pub fn start_if_due(&mut self, shard: &mut Services, issued: Timestamp) {
-        if shard.standing.is_open() && !self.is_running && shard.now >= self.next_round {
+    /// `issued` is the newest timestamp. Says whether it has.
+    pub fn start_if_due(&mut self, shard: &mut Services, issued: Timestamp) -> bool {
+        let is_due = shard.standing.is_open() && !self.is_running && shard.now >= self.next_round;
+        if is_due {
             self.next_round = shard.now + shard.config.round_interval;
             (self.is_running, self.findings.issued) = (true, issued);
             shard.broadcast_except(Message::Round(Box::new(self.findings.clone())), &self.owing);
             self.owing = shard.standing.view.members.iter().map(|it| it.incarnation).collect();
         }
+        is_due
     }
 
     pub fn handle_report(&mut self, shard: &mut Services, from: Incarnation, report: Report) {

@@ -172,7 +172,10 @@ impl LiveShard {
                 drawn.and_then(|it| it.rank).into_iter().for_each(|rank| step_aside(shard, rank))
             }
             // These are about a submission, which may have been declined since, or a rank, which may outlive its epoch.
-            Message::PassedVerdict(_) | Message::PassedProbe(_) | Message::StepAside { .. } => {
+            Message::PassedVerdict(_)
+            | Message::PassedProbe(_)
+            | Message::StepAside { .. }
+            | Message::DrawsNoMore { .. } => {
                 if let Some(coordinator) = coordinator {
                     coordinator.handle_message(shard, from, message);
                 }

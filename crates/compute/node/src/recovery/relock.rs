@@ -124,7 +124,7 @@ impl Relock {
                 Outcome::Granted(_)
                 | Outcome::Shared { .. }
                 | Outcome::Entered(_)
-                | Outcome::Booked(..),
+                | Outcome::Booked { .. },
             ) => {
                 held.location = location;
             }

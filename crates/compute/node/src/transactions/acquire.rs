@@ -58,6 +58,8 @@ pub enum Purpose {
     Keep {
         claims: usize,
     },
+    /// See [`Reply::RefusedInPlace`].
+    Disappointed,
 }
 
 pub struct Item {
@@ -75,8 +77,8 @@ pub struct Item {
     is_turned_away: bool,
     /// Whether its owner's answer was not what its premise expects.
     is_disproved: bool,
-    /// If its last grant was [`Outcome::Booked`]: its place, and [`Booking::since`].
-    booked: Option<(Place, Timestamp)>,
+    /// If its last grant was [`Outcome::Booked`]: its place, [`Booking::since`] and [`Booking::is_among_drawers`].
+    booked: Option<(Place, Timestamp, bool)>,
     /// Of its last grant: see [`Outcome::Shared`].
     pub is_mixed: bool,
     state: State,
@@ -205,7 +207,7 @@ impl Acquisition {
             policy,
             done: 0,
             wave_size: items.len(),
-            has_closed_bookings: items.first().is_some_and(|it| it.want.turn == Turn::Take),
+            has_closed_bookings: items.first().is_some_and(|it| it.want.turn.is_taken()),
             items,
             first: Ticket::NONE,
             outstanding: 0,
@@ -401,12 +403,17 @@ impl Acquisition {
         matches!(item.state, State::Asked { .. }).then_some(&item.row)
     }
 
+    pub fn is_insert_asked_with(&self, ticket: Ticket) -> bool {
+        let item = index_of(self.first, ticket).and_then(|index| self.items.get(index));
+        item.is_some_and(Item::is_insert)
+    }
+
     fn ask(&mut self, shard: &mut Services, asker: &Transaction, index: usize, waits: bool) {
-        let is_last = index + 1 == self.items.len();
+        let (is_last, is_alone) = (index + 1 == self.items.len(), self.items.len() == 1);
         let item = &mut self.items[index];
         if matches!(item.state, State::Unasked) {
             // Its owner lets it wait for bookings, though not for holders.
-            let may_wait = waits || item.want.turn == Turn::Take && is_shared(&item.want.premise);
+            let may_wait = waits || item.want.turn.is_taken() && is_shared(&item.want.premise);
             item.state = State::Asked { waits: may_wait };
             self.began.get_or_insert(shard.stamps.guess());
             self.outstanding += 1;
@@ -425,6 +432,10 @@ impl Acquisition {
                 Turn::Ordinary if !is_shared(&want.premise) => want.turn = Turn::Holding,
                 _ => {}
             }
+            want.keeps_place = waits
+                && is_alone
+                && matches!(want.premise, Premise::Allows { .. })
+                && asker.may_keep_place();
             // A chain is a crowd too.
             want.is_ahead = asker.proviso.is_ahead && !asker.chains.is_involved();
             if asker.role.is_batch() && !want.is_blind() {
@@ -599,11 +610,11 @@ impl Transaction {
     }
 
     pub fn start_acquire(&mut self, shard: &mut Services, locks: Vec<KeyLock>, policy: WaitPolicy) {
-        let item = |(row, mode, mut premise)| {
+        let item = |(row, mode, mut premise): KeyLock| {
             let mut turn = Turn::Ordinary;
             match &mut premise {
                 Premise::Lazy { increment, may_have_turn } => {
-                    turn = Turn::Lazy { may_have_turn: *may_have_turn, is_holding: false };
+                    turn = self.turn_of_increment(shard, &row, *may_have_turn);
                     premise = Premise::Allows { increment: increment.clone(), is_exclusive: true };
                 }
                 Premise::Late => premise = Premise::AbsentSince(self.began),
@@ -764,9 +775,16 @@ impl Transaction {
                 shard.crowds.note(row, crowd);
                 State::Granted { grant: ticket, location, fetched: None }
             }
-            Outcome::Booked(place, changed) => {
+            Outcome::Booked { place, changed, is_among_drawers } => {
                 let since = acquisition.began.expect("it has asked").max(changed);
-                acquisition.items[index].booked = Some((place, since));
+                acquisition.items[index].booked = Some((place, since, is_among_drawers));
+                State::Granted { grant: ticket, location, fetched: None }
+            }
+            Outcome::RefusedInPlace => {
+                let want = &mut acquisition.items[index].want;
+                *want = Want::new(want.mode, Premise::Any);
+                acquisition.purpose = Purpose::Disappointed;
+                self.early_stamp.give_up();
                 State::Granted { grant: ticket, location, fetched: None }
             }
             Outcome::Busy => State::Busy,
@@ -782,6 +800,11 @@ impl Transaction {
             }
             Outcome::JoinChain => {
                 shard.chained_rows.add(row, shard.now + shard.patience.trips(ChainedRows::TRIPS));
+                acquisition.stop.get_or_insert(Ok(Reply::Unranked));
+                State::Unasked
+            }
+            Outcome::AmongDrawers => {
+                self.held.note_among_drawers(row);
                 acquisition.stop.get_or_insert(Ok(Reply::Unranked));
                 State::Unasked
             }
@@ -811,6 +834,18 @@ impl Transaction {
                 self.handle_probe_of_end(shard, probe);
             }
         }
+    }
+
+    /// Whether it could go on with an ordinary lock in place of an increment, or run again with it.
+    fn may_keep_place(&self) -> bool {
+        !self.held.has_booked()
+            && !self.held.has_deferred()
+            && !self.handover.is_under_way()
+            && !self.chains.is_involved()
+            && !self.ranking.is_active()
+            && !self.phase.is_due()
+            && self.phase.redeemed().is_none()
+            && self.role.writer().is_none()
     }
 
     fn is_guessing(&self) -> bool {
@@ -1048,7 +1083,7 @@ impl Transaction {
             acquisition.items = kept;
         }
         if acquisition.has_closed_bookings {
-            let taken = acquisition.items.iter().filter(|it| it.want.turn == Turn::Take);
+            let taken = acquisition.items.iter().filter(|it| it.want.turn.is_taken());
             taken.for_each(|it| self.held.forget_booking(&it.row));
             self.open_bookings(shard, true);
         }
@@ -1059,11 +1094,22 @@ impl Transaction {
         let first_grant = items.first().and_then(Item::grant);
         let mut bookings = Vec::new();
         let keep = |item: Item| match item.state {
-            State::Granted { location, .. } if let Some((place, since)) = item.booked => {
+            State::Granted { location, .. }
+                if let Some((place, since, is_among_drawers)) = item.booked =>
+            {
                 let Premise::Allows { increment, .. } = item.want.premise else { unreachable!() };
-                self.held.book(item.row.clone(), increment.clone(), place, location);
+                self.held.book(
+                    item.row.clone(),
+                    increment.clone(),
+                    (place, is_among_drawers),
+                    location,
+                );
                 self.snapshots.keep_marks_after([since]);
-                bookings.push(Booking { row: item.row, increment, since });
+                bookings.push(Booking { row: item.row, increment, since, is_among_drawers });
+                None
+            }
+            State::Granted { .. } if matches!(item.want.turn, Turn::Draw { .. }) => {
+                self.held.note_drawing(&item.row);
                 None
             }
             State::Granted { location, fetched, .. } => {
@@ -1083,6 +1129,7 @@ impl Transaction {
                 self.close_table_lock(shard, table_lock, grant, wait)
             }
             Purpose::Keep { .. } => self.reply(shard, Err(EngineError::DefinitionsChanged)),
+            Purpose::Disappointed => self.reply(shard, Ok(Reply::RefusedInPlace)),
             Purpose::Reserve => self.reply(shard, Ok(Reply::Reserved)),
             _ if !bookings.is_empty() => self.reply(shard, Ok(Reply::Booked(rows, bookings))),
             _ => self.reply(shard, Ok(Reply::Locked(rows))),

@@ -23,7 +23,7 @@ use crate::services::Services;
 use crate::transactions::ranking::{self, RankedDraw};
 use crate::transactions::tickets::Tickets;
 use crate::transactions::{Transaction, Work};
-use crate::transport::message::{Call, Drawn, Item, Message};
+use crate::transport::message::{Call, Drawn, Fate, Item, Message};
 
 /// A draw that was sent beside the locks which it should follow.
 #[derive(Default)]
@@ -128,7 +128,8 @@ impl Transaction {
         let is_sequenced = self.chains.is_following() && !planted!(sql_follower_draws_first)
             || self.chains.has_promised();
         let coordinator = shard.standing.coordinator().expect("an open node has one");
-        let call = next_call(&mut self.tickets, sequence, call, self.ranking.for_next_draw());
+        let ranked = self.rank_for_draw();
+        let call = next_call(&mut self.tickets, sequence, call, ranked);
         self.work = Work::Drawing(call.clone());
         let message = match is_sequenced {
             true => Message::Submission(self.chains.submission(self.id.number, Item::Draw(call))),
@@ -176,16 +177,24 @@ impl Transaction {
     }
 
     fn finish_drawing(&mut self, shard: &mut Services, dispensed: Dispensed, drawn: Option<Drawn>) {
-        self.work = Work::Idle;
-        let (rank, later) = drawn.map(|it| (it.rank, it.later)).unwrap_or_default();
+        let Work::Drawing(call) = std::mem::take(&mut self.work) else { unreachable!() };
+        let (rank, later, fate) = drawn.map(|it| (it.rank, it.later, it.fate)).unwrap_or_default();
         shard.metrics.ranked_draws += u64::from(rank.is_some());
         self.ranking.note_draw(rank);
         self.forget_draw_in_turn(shard);
+        if self.is_rank_heard && rank.is_some() {
+            self.tell_owners_of_rank(shard);
+        }
+        match fate {
+            Fate::Served => {}
+            Fate::Held => return self.call_dispenser(shard, call.sequence, call.call),
+            Fate::Overtaken => return self.reply(shard, Ok(Reply::Refused)),
+        }
         if self.is_rank_heard && planted!(sql_lazy_draw_has_no_rank) {
             self.ranking.end(shard);
         }
         let reply = match later.is_empty() {
-            _ if self.is_rank_heard && rank.is_some() => Reply::DispensedInTurn(dispensed),
+            _ if self.is_rank_heard => Reply::DispensedInTurn(dispensed),
             true => Reply::Dispensed(dispensed),
             false => Reply::DispensedAhead(dispensed, later),
         };

@@ -67,7 +67,7 @@ impl HeldRows {
         &mut self,
         row: RowKey,
         increment: Arc<Increment>,
-        place: Place,
+        (place, is_among_drawers): (Place, bool),
         location: Location,
     ) {
         self.has_booked = true;
@@ -75,6 +75,7 @@ impl HeldRows {
         held.location = location;
         // After an eviction, others need only fit beside the first of a row.
         held.booking.get_or_insert_with(|| Box::new((increment, place)));
+        held.is_among_drawers = is_among_drawers;
     }
 
     /// Whether it has ever done that.
@@ -82,10 +83,28 @@ impl HeldRows {
         self.has_booked
     }
 
-    /// The rows on which it has yet to take its turn, other than for a draw.
+    /// The rows on which it has yet to take its turn.
     pub fn bookings(&self) -> impl Iterator<Item = (&RowKey, Location)> {
         let rows = self.has_booked.then(|| self.rows.iter()).into_iter().flatten();
         rows.filter(|(_, held)| held.booking.is_some()).map(|(row, held)| (row, held.location))
+    }
+
+    pub fn note_drawing(&mut self, row: &RowKey) {
+        self.rows.get_mut(row).into_iter().for_each(|held| held.is_drawn_under = true);
+    }
+
+    /// See [`tidepool_protocol::Booking::is_among_drawers`].
+    pub fn is_among_drawers(&self, row: &RowKey) -> bool {
+        self.rows.get(row).is_some_and(|held| held.is_among_drawers && held.booking.is_some())
+    }
+
+    pub fn note_among_drawers(&mut self, row: &RowKey) {
+        self.rows.get_mut(row).into_iter().for_each(|held| held.is_among_drawers = true);
+    }
+
+    /// Whether its rank, if it has one, names the row.
+    pub fn is_drawn_under(&self, row: &RowKey) -> bool {
+        self.rows.get(row).is_some_and(|held| held.is_drawn_under)
     }
 
     pub fn forget_booking(&mut self, row: &RowKey) {
@@ -155,6 +174,8 @@ pub struct Held {
     pub location: Location,
     /// It was locked at the head of a queue, where other takers pass it without asking.
     pub is_taken: bool,
+    is_drawn_under: bool,
+    is_among_drawers: bool,
     /// One bit for each mode.
     modes: u8,
 
@@ -165,7 +186,15 @@ pub struct Held {
 
 impl Held {
     fn at(location: Location) -> Held {
-        Held { location, is_taken: false, modes: 0, reservations: Vec::new(), booking: None }
+        Held {
+            location,
+            is_taken: false,
+            is_drawn_under: false,
+            is_among_drawers: false,
+            modes: 0,
+            reservations: Vec::new(),
+            booking: None,
+        }
     }
 
     fn add(&mut self, mode: LockMode, premise: Premise, location: Location) {

@@ -144,6 +144,8 @@ pub struct Transaction {
     ranking: ranking::Ranking,
     /// Its rank is for lazy increments. Its client may hear the id, so it can't run again.
     is_rank_heard: bool,
+    /// The tree of its first lazy increment.
+    mutex_tree: Option<tidepool_base::TreeId>,
     /// Those that came while it was guessing at its locks.
     early_probes: Vec<Probe>,
     phase: two_phase::Phase,
@@ -179,6 +181,7 @@ impl Transaction {
             early_draw: Default::default(),
             ranking: Default::default(),
             is_rank_heard: false,
+            mutex_tree: None,
             early_probes: Vec::new(),
             phase: Default::default(),
             parting: Default::default(),
@@ -321,6 +324,11 @@ impl Transaction {
             Request::TakeTurns { locks, since, draw } => {
                 self.start_turns(shard, locks, since, draw)
             }
+            Request::GiveUpRank => {
+                self.ranking.end(shard);
+                self.is_rank_heard = false;
+                self.reply(shard, Ok(Reply::Noted));
+            }
             Request::TryAcquire(needs) => self.start_acquire(shard, needs, WaitPolicy::Fail),
             Request::TableLock { table_lock, mode, wait } => {
                 self.start_table_lock(shard, table_lock, mode, wait)
@@ -337,7 +345,7 @@ impl Transaction {
             Request::Holdings => self.reply(shard, Ok(Reply::Holdings(self.holdings().into()))),
             Request::DiscardDraw => self.reply(shard, Ok(Reply::Noted)),
             Request::DrawEarly(sequence) => {
-                if !self.chains.is_involved() {
+                if !self.chains.is_involved() && !self.is_rank_heard {
                     let draw = Draw { sequence, most: 1 };
                     self.early_draw.ask(shard, &mut self.tickets, draw, Default::default());
                 }
@@ -540,6 +548,7 @@ impl Transaction {
             Work::Acquiring(acquisition) => acquisition.is_waiting_with(ticket),
             Work::Entering { ticket: waiting, .. } => *waiting == ticket,
             Work::Closing(closing) => closing.ticket == ticket,
+            Work::Drawing(call) => call.ticket == ticket,
             Work::Parked(_) => self.handover.inquires_with(ticket),
             _ => false,
         };
@@ -547,6 +556,7 @@ impl Transaction {
             self.interrupt(shard, EngineError::WouldWait);
         } else if is_still_waiting && !planted!(no_deadlock_detection) {
             shard.metrics.deadlocks += 1;
+            self.note_deadlock(shard, ticket);
             self.interrupt(shard, EngineError::Deadlock);
         }
     }

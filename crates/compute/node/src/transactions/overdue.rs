@@ -108,6 +108,8 @@ impl Transaction {
                 | Stage::Recovering => is_silent(patience),
             },
             Work::Idle | Work::Entering { .. } => false,
+            // It waits for earlier ranks, as for their locks.
+            Work::Drawing(call) if call.ranked.rank.is_some() => false,
             // It waits for those inside, but also for a word from every node.
             Work::Closing(_) => {
                 asked_at.is_some()

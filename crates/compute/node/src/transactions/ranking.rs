@@ -12,7 +12,7 @@
 //! One with a rank always names such rows. Any other does if their owners say that it is among ranks, and is never refused.
 //!
 //! The rank of lazy increments (`turns.rs`) is *heard*: that transaction stays open to its client, and fails if it loses the rank.
-//! So it steps aside only when it must, and asks for no early timestamp, which might have to be replaced.
+//! So it steps aside only as it ends, and asks for no early timestamp, which might have to be replaced.
 
 use std::hash::{BuildHasher, BuildHasherDefault};
 
@@ -72,6 +72,8 @@ pub struct RankedDraw {
     /// See [`Request::Rank`].
     pub later: Vec<Draw>,
     pub is_heard: bool,
+    /// A heard one that it has already. No rows are then named.
+    pub rank: Option<u64>,
 }
 
 /// To the coordinator.
@@ -371,7 +373,7 @@ impl Transaction {
                 let draw = RankedDraw {
                     rows: shared_rows(locks),
                     later: std::mem::take(later),
-                    is_heard: false,
+                    ..RankedDraw::default()
                 };
                 if let Some(early) = early {
                     self.early_draw.ask(shard, &mut self.tickets, early, draw.clone());

@@ -248,6 +248,7 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         outwaits_ended,
         most_bytes,
         is_ahead,
+        keeps_place,
     } = want;
     let usual = Want::new(mode, Premise::Any);
     let (line, rest) =
@@ -258,7 +259,7 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         bytes,
         [mode as u8],
         pack([is_brief, is_claim, is_ranked, could_rank, is_bulk, outwaits_ended, is_ahead]),
-        pack([has_line, has_rest, may_mix]),
+        pack([has_line, has_rest, may_mix, keeps_place]),
     );
     if has_line {
         put_rare(&line, bytes);
@@ -446,7 +447,7 @@ impl<'a> Reader<'a> {
         let mode = *LockMode::ALL.get(usize::from(head.byte()?))?;
         let [is_brief, is_claim, is_ranked, could_rank, is_bulk, outwaits_ended, is_ahead] =
             head.flags()?;
-        let [has_line, has_rest, may_mix] = head.flags()?;
+        let [has_line, has_rest, may_mix, keeps_place] = head.flags()?;
         let usual = Want::new(mode, Premise::Any);
         let (state, awaits, turn, interest) = match has_line {
             true => self.rare()?,
@@ -475,6 +476,7 @@ impl<'a> Reader<'a> {
             outwaits_ended,
             most_bytes,
             is_ahead,
+            keeps_place,
         })
     }
 

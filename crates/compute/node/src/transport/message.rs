@@ -127,6 +127,10 @@ pub enum Message {
         ticket: Ticket,
         stamp: Option<Timestamp>,
     },
+    /// This heard rank has begun its commit, so no draw need wait for it.
+    DrawsNoMore {
+        rank: u64,
+    },
     /// No one is to be held for this rank.
     StepAside {
         rank: u64,
@@ -157,6 +161,7 @@ impl Message {
                 | Message::Sequence(_)
                 | Message::RankedCommit(RankedCommit { errand: Errand::Stamp(_), .. })
                 | Message::StepAside { .. }
+                | Message::DrawsNoMore { .. }
                 | Message::AwaitStamp { .. }
                 | Message::Prompt
         )
@@ -307,6 +312,17 @@ pub struct Drawn {
     pub rank: Option<u64>,
     /// What came of [`RankedDraw::later`].
     pub later: Vec<(TreeId, tidepool_protocol::Dispensed)>,
+    pub fate: Fate,
+}
+
+/// Only the draw of a heard rank can fail to be served (`coordinator/draws_in_rank.rs`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    #[default]
+    Served,
+    /// It has its rank, and is to ask again with that.
+    Held,
+    Overtaken,
 }
 
 pub type Predecessors = SmallVec<[OfferId; 2]>;

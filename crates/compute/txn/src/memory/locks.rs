@@ -147,7 +147,10 @@ impl Database {
         match *premise {
             Premise::Fetch => self.lock(id, row, mode).map(Some),
             Premise::Any => self.claim_blindly(id, row, mode).map(|()| None),
-            Premise::Peek => self.wait_to_lock(id, row, mode).map(|()| None),
+            Premise::Peek => {
+                self.wait_to_lock(id, row, mode)?;
+                self.read(row, Timestamp::MAX).map(Some)
+            }
             Premise::FetchUnlessTaken if self.is_taken(row) => Err(Stop::Refused),
             Premise::FetchUnlessTaken => self.lock(id, row, mode).map(Some),
             Premise::Late => match self.lock(id, row, mode) {

@@ -472,7 +472,9 @@ impl Database {
             Request::LetGo => Reply::Released,
             Request::Acquire(needs) => self.acquire(id, needs, true)?,
             Request::AcquireWith(..) => unreachable!("it has become an `Acquire`"),
-            Request::TakeTurns { .. } => unreachable!("nothing is only booked here"),
+            Request::TakeTurns { .. } | Request::GiveUpRank => {
+                unreachable!("nothing is only booked here")
+            }
             Request::TryAcquire(needs) => self.acquire(id, needs, false).map_err(or_fail)?,
             Request::TableLock { table_lock, mode, wait } => {
                 let entered = self.enter(id, *table_lock, *mode);

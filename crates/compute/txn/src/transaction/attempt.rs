@@ -142,10 +142,11 @@ impl Transaction {
 
     /// Makes this the point to which [`Self::return_to_rerun_point`] goes.
     pub fn set_rerun_point(&self) {
-        let State { attempt, buffer, savepoints, awaited, .. } = &mut *self.state();
+        let State { attempt, buffer, savepoints, awaited, turns, .. } = &mut *self.state();
         assert!(!attempt.is_unverified());
         *awaited = Default::default();
         attempt.draws.forget_used();
+        turns.note_rerun_point();
         attempt.waits.start_afresh();
         attempt.midway = Some(Midway { step: buffer.now(), next_savepoint: savepoints.next() });
     }
@@ -193,6 +194,6 @@ impl Transaction {
         Box::pin(self.request(Request::Unfollow)).await?;
         self.release(next_savepoint);
         self.undo(step, |state| (0..state.buffer.slots().len()).collect()).await?;
-        self.take_overdue_turns().await
+        self.prepare_turns_for_rerun().await
     }
 }

@@ -18,11 +18,11 @@ use std::rc::Rc;
 use smallvec::SmallVec;
 use tidepool_base::{Shortcut, Timestamp, TreeId, mark};
 
+use super::attempt::Attempt;
 use super::course::{CourseHabit, Way};
 use super::ranking::Ranking;
 use super::settling::Sequel;
-use super::turns::TurnHabit;
-use super::{Result, Source, Transaction};
+use super::{Result, Source, State, Transaction};
 use crate::{Dispensed, Draw, EngineError, Generation, Reply, Request, SequenceCall, Values};
 
 /// A statement asks for as many values as it has drawn in a row, once those are this many.
@@ -57,7 +57,6 @@ pub struct DrawingHabit {
     pub(super) courses: CourseHabit,
     /// See `early_reads.rs`.
     pub(super) reads_in_place_until: Cell<Option<tokio::time::Instant>>,
-    pub(super) turns: TurnHabit,
 }
 
 /// How many values of one sequence have lately been drawn in a row.
@@ -103,6 +102,8 @@ impl DrawingHabit {
 pub(super) struct Draws {
     habit: Option<Rc<DrawingHabit>>,
     count: u32,
+    /// See [`Transaction::expect_rows`].
+    pub expected_rows: u64,
     /// How many requests for locks it has made, and whether one was its last request.
     lock_requests: u32,
     has_just_locked: bool,
@@ -123,6 +124,13 @@ pub(super) struct Draws {
 impl Draws {
     pub fn forget_used(&mut self) {
         self.used.clear();
+    }
+
+    /// Hands them out again, for as long as values that were drawn ahead are good.
+    pub fn repeat_used(&mut self) {
+        self.ahead.extend(self.used.drain(..).map(|Run { sequence, generation, values }| {
+            (sequence, Dispensed { generation, values, ..Dispensed::NOTHING })
+        }));
     }
 
     /// For one that assumes nothing more, and so makes requests that the others don't. If those taught the habit
@@ -150,7 +158,7 @@ impl Draws {
         let (values, wanted) = (rest.values.take(1), std::mem::take(&mut rest.wanted));
         let taken = Dispensed { values, wanted, ..*rest };
         if rest.values.count == 0 {
-            self.ahead.swap_remove(index);
+            self.ahead.remove(index);
         }
         Some(taken)
     }
@@ -256,6 +264,11 @@ impl Transaction {
             (Some(habit.clone()), Some(habit.clone()));
     }
 
+    /// Says how many rows the statement is about to make, each of which may draw. It holds for the next draw.
+    pub fn expect_rows(&self, count: usize) {
+        self.state().attempt.draws.expected_rows = count as u64;
+    }
+
     /// The next value of an ordered sequence, if it is left over from the last draw.
     pub fn take_drawn(&self, sequence: TreeId) -> Option<i64> {
         let state = &mut *self.state();
@@ -312,7 +325,15 @@ impl Transaction {
     }
 
     async fn draw_after_locks(&self, sequence: TreeId, streak: u64) -> Result<Dispensed> {
-        let expected = self.state().attempt.draws.expected_streak(sequence);
+        let expected = {
+            let State { attempt: Attempt { draws, .. }, turns, .. } = &*self.state();
+            // Whoever shares its rows may draw between two of its draws.
+            draws.expected_streak(sequence).max(if turns.is_in_line() {
+                draws.expected_rows
+            } else {
+                0
+            })
+        };
         let most = match streak {
             _ if !Shortcut::SpareDraws.is_on() => 1,
             _ if streak < expected => expected - streak,
@@ -331,19 +352,22 @@ impl Transaction {
             self.observe(Source::Rows).await?;
         }
         let is_ranked = self.have_turns_to_draw(draw).await?;
+        if let Some(repeated) = self.state().attempt.draws.take_ahead(sequence) {
+            mark!(second_run_repeats_a_draw);
+            return Ok(repeated);
+        }
         let is_last = self.state().attempt.draws.begin_draw() && self.may_forecast() && !is_ranked;
         self.state().attempt.premises.chain.note_draw(is_last);
         let call = if is_last { SequenceCall::DrawLast(most) } else { SequenceCall::Draw(most) };
         let dispensed = match self.request(Request::Sequence(sequence, call)).await? {
             Reply::Dispensed(dispensed) => dispensed,
+            Reply::Refused => return Err(self.lose_draw()),
             reply => unreachable!("{reply:?} to a draw"),
         };
-        let state = &mut *self.state();
-        if dispensed.values.count == 0 {
-            state.attempt.draws.count -= 1;
-        } else {
-            let has_increments = state.escrow.is_lazy() && state.escrow.has_reserved();
-            state.turns.note_drawn(sequence, has_increments);
+        let draws = &mut self.state().attempt.draws;
+        match dispensed.values.count {
+            0 => draws.count -= 1,
+            _ => draws.expected_rows = 0,
         }
         Ok(dispensed)
     }
@@ -377,6 +401,10 @@ impl Transaction {
     /// For a transaction that runs again. It draws afresh, but on a quiet cluster leaves no gap.
     pub fn give_back_all_values(&self) {
         self.give_back_spare_values();
+        // It may need them again (`turns.rs`).
+        if self.state().turns.has_rank() {
+            return;
+        }
         let used = std::mem::take(&mut self.state().attempt.draws.used);
         // Whoever drew one of them next would wait for its key, and may hold a row that the second run needs.
         if self.state().attempt.premises.keeps_locks() {

@@ -79,6 +79,8 @@ pub struct Gate {
     pub(super) lesson: RefCell<Lesson>,
     /// While this lasts, lazy increments take their turns at once (`turns.rs`).
     pub(super) booking_doubt: Doubt,
+    /// Its next transaction that draws under booked rows takes them for itself.
+    pub(super) has_lost_draw: Cell<bool>,
     /// The last that it has admitted.
     transaction: RefCell<Weak<Shared>>,
     definitions: Option<Box<dyn Definitions>>,
@@ -166,10 +168,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// For a transaction that shares rows until its commit, which is next. That is refused if the definitions change first.
-    pub fn rely_on_definitions_until_commit(&self) {
+    /// For a transaction that shares rows until its commit, which is next. That is refused if these definitions change first.
+    pub fn rely_on_definitions_until_commit(&self, reliance: &Reliance) {
         let state = &mut *self.state();
-        self.rely_on_definitions(&mut state.attempt);
+        self.rely_on(reliance, &mut state.attempt);
         state.attempt.premises.is_schema_for_followers = false;
     }
 
@@ -203,7 +205,7 @@ impl Transaction {
     #[inline]
     pub fn observe_now(&self, source: Source) {
         if !matches!(self.prerequisite(source), Prerequisite::None)
-            || source.needs_turns() && self.state().turns.note_need()
+            || source.needs_turns() && self.state().turns.are_lacking()
         {
             mark!(observation_cannot_wait);
             self.fail_to_wait();
@@ -251,6 +253,7 @@ impl Transaction {
     /// Call this when the time of one of the client's statements is taken.
     pub fn start_statement(&self) {
         self.end_streaks();
+        self.expect_rows(0);
         let State { attempt, turns, .. } = &mut *self.state();
         attempt.premises.set_statement_early(attempt.is_unverified() || turns.are_lacking());
     }
@@ -313,7 +316,11 @@ impl Transaction {
     fn rely_on_definitions<'a>(&self, attempt: &'a mut Attempt) -> &'a mut Reliance {
         let definitions = attempt.gate.as_ref().and_then(|gate| gate.definitions());
         let reliance = definitions.map(Definitions::reliance).unwrap_or_default();
-        attempt.premises.rely_on(&reliance, || SchemaPremise {
+        self.rely_on(&reliance, attempt)
+    }
+
+    fn rely_on<'a>(&self, reliance: &Reliance, attempt: &'a mut Attempt) -> &'a mut Reliance {
+        attempt.premises.rely_on(reliance, || SchemaPremise {
             version: self.0.engine.schema_version(),
             reliance: reliance.clone(),
             has_place: attempt.inheritance.is_heir(),
@@ -414,6 +421,7 @@ impl Transaction {
     pub(super) fn explain_refusal(&self, outcome: Result<Reply>) -> Result<Reply> {
         let (error, holds_locks) = match outcome {
             Ok(Reply::Refused) => (self.check_schema().err().unwrap_or(EngineError::Rerun), false),
+            Ok(Reply::RefusedInPlace) => return Err(self.rerun_in_place()),
             Err(EngineError::WouldWait) if self.has_assumed_after_wait() => {
                 (EngineError::Rerun, false)
             }

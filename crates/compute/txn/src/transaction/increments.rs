@@ -145,9 +145,6 @@ impl Transaction {
             if !is_wanted || !state.may_escrow() || state.awaited.has_any_in(row.tree) {
                 return Ok(false);
             }
-            if state.escrow.is_lazy() {
-                state.turns.note_increment(row.tree);
-            }
             let position = state.buffer.touch(row)?;
             let slot = &state.buffer.slots()[position];
             let (mut edits, count) = match slot.newest() {
@@ -209,7 +206,7 @@ impl Transaction {
                 state.escrow.note_reserved();
                 state.write(position, Change::Edit(edits)).map(|()| true)
             }
-            Reply::Refused => Ok(false),
+            Reply::Refused | Reply::RefusedInPlace => Ok(false),
             reply => unreachable!("{reply:?} to a reservation"),
         }
     }

@@ -109,7 +109,7 @@ impl Transaction {
         self.submit(request)?.await
     }
 
-    fn submit(&self, request: Request) -> Result<Asking<'_>> {
+    pub(super) fn submit(&self, request: Request) -> Result<Asking<'_>> {
         let Shared { engine, id, interrupt, .. } = &*self.0;
         drop(self.usable_state()?);
         self.keep_to_script(&request)?;
@@ -162,7 +162,8 @@ impl Transaction {
                 | Request::LeaveChains
                 | Request::TableLock { .. }
                 | Request::Commit(_)
-        );
+        ) || matches!(request, Request::Sequence(..))
+            && self.state().turns.is_in_line();
         if may_wait {
             interrupt.toggle_lock_wait();
             self.before_possible_wait(&request);
@@ -202,10 +203,7 @@ impl Transaction {
         reply.map_err(|error| match error {
             EngineError::Cancelled => interrupt.check().err().unwrap_or(error),
             // Locks in the order of its statements might have made no cycle.
-            EngineError::Deadlock if self.may_be_in_lazy_cycle() => {
-                self.state().turns.note_deadlock();
-                EngineError::ConcurrentUpdate
-            }
+            EngineError::Deadlock if self.may_be_in_lazy_cycle() => EngineError::ConcurrentUpdate,
             EngineError::Recovery
             | EngineError::NotServing(_)
             | EngineError::Cascade

@@ -54,6 +54,13 @@ impl Transaction {
         if all_hold { Ok(()) } else { Err(self.fail(EngineError::Rerun)) }
     }
 
+    /// For [`Reply::RefusedInPlace`].
+    pub(super) fn rerun_in_place(&self) -> EngineError {
+        let keeps_locks = self.state().attempt.may_keep_locks();
+        self.state().attempt.premises.set_keeps_locks(keeps_locks);
+        self.fail(EngineError::Rerun)
+    }
+
     /// Takes all that was assumed in one request. Returns false if that was refused.
     pub(super) async fn lock_assumed(&self, sequel: Sequel) -> Result<bool> {
         if sequel != Sequel::Rollback && self.state().attempt.premises.findings.has_unfit() {
@@ -81,7 +88,8 @@ impl Transaction {
         };
         let only_tries =
             sequel == Sequel::RankedDraw && !self.state().attempt.waits.could_outlast_wait();
-        let (positions, needs) = self.state().needs(sequel);
+        let (positions, mut needs) = self.state().needs(sequel);
+        let peeks = self.state().put_off_parents(&mut needs);
         // A reservation has no mode.
         let mode_of = |(_, mode, premise): &KeyLock| {
             (!matches!(premise, Premise::Allows { .. } | Premise::Lazy { .. })).then_some(*mode)
@@ -104,7 +112,7 @@ impl Transaction {
             }
             _ => Box::pin(self.acquire_warily(needs)).await,
         };
-        let answers = match reply {
+        let mut answers = match reply {
             Ok(Reply::Locked(answers)) => answers,
             Ok(Reply::Refused) => {
                 let (refused, state) = (self.0.engine.refused_rows(self.0.id), self.state());
@@ -114,6 +122,7 @@ impl Transaction {
                 state.suspect(refused.into_iter().filter(is_assumed));
                 return Ok(false);
             }
+            Ok(Reply::RefusedInPlace) => return Err(self.rerun_in_place()),
             Ok(Reply::Unranked) => {
                 let findings = &mut self.state().attempt.premises.findings;
                 findings.reads.iter_mut().for_each(|it| it.was_unranked = true);
@@ -132,7 +141,13 @@ impl Transaction {
         let rest = rest.filter(|_| answers.len() < positions.len());
         assert!(rest.is_some() || answers.len() == positions.len());
 
-        let mut all_hold = true;
+        let (mut all_hold, mut parents) = (true, Vec::new());
+        for (index, answer) in peeks.into_iter().filter_map(|it| Some((it, answers.get(it)?))) {
+            let row = self.state().buffer.slots()[positions[index]].row.clone();
+            all_hold &= answer.as_ref().is_some_and(|it| it.row.is_some());
+            parents.push((index, row));
+        }
+        parents.iter().for_each(|(index, _)| answers[*index] = None);
         for ((position, mode), answer) in positions.into_iter().zip(modes).zip(answers) {
             let mut state = self.state();
             match (mode, answer) {
@@ -157,6 +172,10 @@ impl Transaction {
                     state.escrow.note_reserved();
                 }
             }
+        }
+        if all_hold && !parents.is_empty() {
+            let rows = parents.into_iter().map(|(_, row)| row).collect();
+            all_hold = Box::pin(self.note_parents(rows)).await.unwrap_or(false);
         }
         if !all_hold {
             return Err(self.fail(EngineError::Rerun));

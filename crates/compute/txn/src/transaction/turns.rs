@@ -4,90 +4,36 @@
 //! the increment at that moment. If not, it fails with [`EngineError::LostTurn`].
 //!
 //! **Invariant.** A transaction that lacks a turn has learnt nothing since that increment, except what its own locks keep true until
-//! then: that a key is free, or a parent there. It has also used definitions, so those must be the same at its turn, as its rows must be.
+//! then: that a key is free. It has also used definitions and found parents, so those must be the same at its turn, as its rows must be.
 //! It takes all its turns together, in the order of their statements.
 //!
 //! | Before it | It needs each row |
 //! |---|---|
 //! | commits | shared with other commits |
-//! | draws its one ordered value | shared with other drawers, who commit in the order of their draws (`ranking.rs`) |
+//! | draws an ordered value | kept from all but other drawers, who take their turns in the order of their first draws |
 //! | does anything else | to itself |
 //!
 //! As at the gate, the last is the default, and [`may_go_without_turns`] lists the exceptions.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use tidepool_base::{Edit, Increment, Timestamp, TreeId, mark, planted};
 
 use super::buffer::{Buffer, Step};
-use super::draws::{DrawingHabit, MOST_SEQUENCES_KNOWN};
 use super::gate::DefinitionsMark;
 use super::{Result, State, Transaction};
 use crate::{
     Booking, Draw, EngineError, KeyLock, LockMode, LockedRow, Premise, Reply, Request, RowKey,
-    TableLockMode, WaitPolicy,
+    SequenceCall, TableLockMode, WaitPolicy,
 };
 
-const TRUST_NEEDED: i16 = 2;
-const TRUST_LIMIT: i16 = 256;
-const COST_OF_DETOUR: i16 = 64;
 /// For how many increments a connection stays away from bookings, after one has come too late for its turns.
 const INCREMENTS_AFTER_MISS: u8 = 32;
-/// One in 256 transactions may have one. A kind that has more takes its turns at once, for 2,000 runs or so.
-const COST_OF_DEADLOCK: i16 = 2048;
-const CREDIT_LIMIT: i16 = 3 * COST_OF_DEADLOCK;
-const CREDIT_FOR_BOOKING: i16 = 8;
-
-/// What has lately become of the transactions that begin with one statement.
-#[derive(Debug, Default)]
-pub(super) struct TurnHabit {
-    /// By sequence: how many have needed no more than their commit after a draw. One that wants a shared row
-    /// to itself after all must let later drawers go first, and then fails.
-    sharing: Scores,
-    /// By the tree of the first increment. Those whose later locks keep meeting need that row as a mutex from the start, and so don't book.
-    deadlocks: Scores,
-}
-
-#[derive(Debug, Default)]
-struct Scores(RefCell<BTreeMap<TreeId, i16>>);
-
-impl Scores {
-    /// Returns the new score.
-    fn add(&self, tree: TreeId, more: i16, (least, most): (i16, i16)) -> i16 {
-        let all = &mut *self.0.borrow_mut();
-        // Those of dropped trees go some day.
-        if all.len() >= MOST_SEQUENCES_KNOWN && !all.contains_key(&tree) {
-            all.pop_first();
-        }
-        let score = all.entry(tree).or_default();
-        *score = (*score + more).clamp(least, most);
-        *score
-    }
-}
-
-impl TurnHabit {
-    /// Says whether its draws may share rows.
-    fn add_trust(&self, sequence: TreeId, more: i16) -> bool {
-        self.sharing.add(sequence, more, (-TRUST_LIMIT, TRUST_LIMIT)) >= TRUST_NEEDED
-    }
-
-    /// Says whether its increments may be booked. One deadlock does not stop that.
-    fn add_debt(&self, tree: TreeId, more: i16) -> bool {
-        self.deadlocks.add(tree, more, (0, CREDIT_LIMIT)) <= COST_OF_DEADLOCK
-    }
-
-    /// For a transaction's first increment.
-    fn allows_booking(&self, tree: TreeId) -> bool {
-        self.add_debt(tree, -1) && self.add_debt(tree, 1 - CREDIT_FOR_BOOKING)
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Share {
     None,
+    /// It reserves nothing, and an earlier drawer may yet have the row to itself.
     ForDraw,
     /// It outlives a commit that is turned down.
     ForCommit,
@@ -100,8 +46,14 @@ pub(super) struct Turns {
     /// For each further booking of such a row: its step, and what was booked there before.
     further: Vec<(Step, RowKey, Arc<Increment>)>,
     has_ever_booked: bool,
-    /// As its engine has said, with [`Reply::DispensedInTurn`].
-    has_rank: bool,
+    /// The rows that its rank names, once its engine has said [`Reply::DispensedInTurn`].
+    ranked_on: Vec<RowKey>,
+    /// It got that rank after the rerun point.
+    is_rank_new: bool,
+    /// Its commit has just been answered with [`Reply::Unranked`].
+    is_sent_for_rank: bool,
+    /// The rows that it has found for foreign keys meanwhile. To lock them would be in the way of whoever has the turn.
+    parents: Vec<RowKey>,
     /// As they were at the first of those bookings.
     definitions: Option<DefinitionsMark>,
     /// Whether it has gone by any since.
@@ -110,16 +62,24 @@ pub(super) struct Turns {
     is_retracting: bool,
     /// It has needed them where it could not wait, so its second run takes them first.
     are_overdue: bool,
-    habit: Option<Rc<DrawingHabit>>,
-    /// The sequence of its last draw, until it does anything that needs its rows to itself.
-    watched: Option<TreeId>,
-    /// The tree of its first increment, and whether its habit lets it book.
-    first: Option<(TreeId, bool)>,
 }
 
 impl Turns {
     pub fn are_lacking(&self) -> bool {
         !self.booked.is_empty()
+    }
+
+    pub fn has_rank(&self) -> bool {
+        !self.ranked_on.is_empty()
+    }
+
+    /// Whether its draws may have to wait for others'.
+    pub fn is_in_line(&self) -> bool {
+        self.are_lacking() || self.has_rank()
+    }
+
+    pub fn note_rerun_point(&mut self) {
+        self.is_rank_new = false;
     }
 
     pub fn has_ever_booked(&self) -> bool {
@@ -132,19 +92,8 @@ impl Turns {
 
     /// The premise of a lazy increment. To have its turn at once, it must not be ahead of an earlier one.
     pub fn premise(&self, increment: Arc<Increment>, is_first: bool) -> Premise {
-        let may_have_turn = is_first && self.booked.iter().all(|it| it.1 != Share::None);
+        let may_have_turn = is_first && self.booked.iter().all(|it| it.1 == Share::ForCommit);
         Premise::Lazy { increment, may_have_turn }
-    }
-
-    pub fn note_increment(&mut self, tree: TreeId) {
-        let allows = || self.habit.as_ref().is_none_or(|it| it.turns.allows_booking(tree));
-        self.first = self.first.or_else(|| Some((tree, allows())));
-    }
-
-    pub fn note_deadlock(&self) {
-        if let (Some(habit), Some((tree, true))) = (&self.habit, self.first) {
-            habit.turns.add_debt(tree, COST_OF_DEADLOCK);
-        }
     }
 
     /// Comes after a rollback to a savepoint.
@@ -155,14 +104,14 @@ impl Turns {
         self.booked.retain(|(it, _)| buffer.find(&it.row).is_some_and(|it| it.newest().is_some()));
     }
 
-    /// All that it has added to a row of which it has no share yet.
+    /// All that it has added to a row on which it has no reservation yet.
     pub fn booking_of(&self, row: &RowKey) -> Option<&Increment> {
-        let booked = self.booked.iter().find(|it| it.1 == Share::None && it.0.row == *row);
+        let booked = self.booked.iter().find(|it| it.1 != Share::ForCommit && it.0.row == *row);
         booked.map(|it| &*it.0.increment)
     }
 
     fn mere_booking(&mut self, row: &RowKey) -> Option<&mut Booking> {
-        let booked = self.booked.iter_mut().find(|it| it.1 == Share::None && it.0.row == *row);
+        let booked = self.booked.iter_mut().find(|it| it.1 != Share::ForCommit && it.0.row == *row);
         booked.map(|it| &mut it.0)
     }
 
@@ -180,35 +129,16 @@ impl Turns {
         self.booked.iter().any(|it| it.1 == share)
     }
 
-    #[inline]
-    fn end_watch(&mut self, trust: i16) {
-        if let Some(sequence) = self.watched.take() {
-            self.habit.iter().for_each(|habit| _ = habit.turns.add_trust(sequence, trust));
-        }
-    }
-
-    /// For a transaction that needs its rows to itself. Says whether any is lacking.
-    #[inline]
-    pub fn note_need(&mut self) -> bool {
-        self.end_watch(-COST_OF_DETOUR);
-        self.are_lacking()
-    }
-
-    /// For a draw that has brought values.
-    pub fn note_drawn(&mut self, sequence: TreeId, has_increments: bool) {
-        self.watched = has_increments.then_some(sequence);
-    }
-
-    /// The earliest [`Booking::since`] of the rows that it has no share of.
+    /// The earliest [`Booking::since`] of the rows that it has no reservation on.
     fn since(&self) -> Option<Timestamp> {
-        self.booked.iter().filter(|it| it.1 == Share::None).map(|it| it.0.since).min()
+        self.booked.iter().filter(|it| it.1 != Share::ForCommit).map(|it| it.0.since).min()
     }
 
     fn reservations(&self, is_exclusive: bool) -> Vec<KeyLock> {
         let reservation = |(booking, share): &(Booking, Share)| {
             // A share has reserved the amount already.
             let increment =
-                if *share == Share::None { booking.increment.clone() } else { Arc::default() };
+                if *share != Share::ForCommit { booking.increment.clone() } else { Arc::default() };
             let premise = Premise::Allows { increment, is_exclusive };
             (booking.row.clone(), LockMode::NoKeyUpdate, premise)
         };
@@ -218,10 +148,8 @@ impl Turns {
 
 impl State {
     #[inline]
-    pub(super) fn needs_turns_for(&mut self, request: &Request) -> bool {
-        (self.turns.are_lacking() || self.turns.watched.is_some())
-            && !self.may_go_without_turns(request)
-            && self.turns.note_need()
+    pub(super) fn needs_turns_for(&self, request: &Request) -> bool {
+        self.turns.are_lacking() && !self.may_go_without_turns(request)
     }
 
     /// Whether a lock that it took now would last until its turns. A rollback to a savepoint can't wait for those, and its
@@ -232,7 +160,7 @@ impl State {
 
     fn may_go_without_turns(&self, request: &Request) -> bool {
         match request {
-            // The lock keeps each of these answers true. If one is refused, its statement looks at the row, with its turns.
+            // The lock keeps each of these answers true, and a parent is checked again. If one is refused, its statement looks at the row, with its turns.
             Request::Acquire(needs) | Request::TryAcquire(needs) => {
                 self.keeps_locks_until_turns()
                     && needs.iter().all(|(.., premise)| {
@@ -242,7 +170,7 @@ impl State {
                                 | Premise::Allows { is_exclusive: false, .. }
                                 | Premise::FetchUnlessTaken
                                 | Premise::Late
-                                | Premise::Present
+                                | Premise::Peek
                         )
                     })
             }
@@ -263,6 +191,7 @@ impl State {
             | Request::Unfollow
             | Request::Accompany(_)
             | Request::DrawEarly(_)
+            | Request::GiveUpRank
             | Request::DiscardDraw => true,
             _ => planted!(sql_read_takes_no_turn),
         }
@@ -285,17 +214,32 @@ impl State {
                 Reply::Locked(rows)
             }
             Reply::DispensedInTurn(dispensed) => {
-                turns.has_rank = true;
+                if !turns.has_rank() {
+                    turns.ranked_on = turns.booked.iter().map(|it| it.0.row.clone()).collect();
+                    turns.is_rank_new = true;
+                }
                 Reply::Dispensed(dispensed)
             }
             other => other,
         }
     }
 
+    /// Makes the checks of foreign keys that may come ahead of a turn only look. Returns their places.
+    pub(super) fn put_off_parents(&self, needs: &mut [KeyLock]) -> Vec<usize> {
+        let (mut is_ahead, mut places) = (self.turns.are_lacking(), Vec::new());
+        for (place, (_, _, premise)) in needs.iter_mut().enumerate() {
+            is_ahead |= matches!(premise, Premise::Lazy { .. });
+            if is_ahead && matches!(premise, Premise::Present) {
+                *premise = Premise::Peek;
+                places.push(place);
+            }
+        }
+        places
+    }
+
     /// Whether an increment that the client is about to hear of may be only booked.
     pub(super) fn may_book(&self) -> bool {
         self.escrow.is_lazy()
-            && self.turns.first.is_some_and(|(_, is_allowed)| is_allowed)
             && !self.attempt.staging.is_staged()
             && !self.attempt.inheritance.is_heir()
             && self.attempt.gate.as_ref().is_none_or(|gate| gate.booking_doubt.fade() == 0)
@@ -313,6 +257,16 @@ impl State {
         self.attempt.gate.iter().for_each(|gate| gate.booking_doubt.set(INCREMENTS_AFTER_MISS));
     }
 
+    /// Not once it has had a turn in that rank, since later ranks count on its commit coming first.
+    fn may_give_up_rank(&self) -> bool {
+        let State { turns, buffer, .. } = self;
+        let has_had_turn = |row: &RowKey| {
+            buffer.find(row).is_some_and(|it| it.newest().is_some())
+                && !turns.booked.iter().any(|it| it.0.row == *row && it.1 == Share::ForDraw)
+        };
+        turns.is_rank_new && !turns.ranked_on.iter().any(has_had_turn)
+    }
+
     /// Judges a booking by the row that its turn has brought.
     fn record_turn(&mut self, booking: &Booking, locked: LockedRow) -> bool {
         let Increment { edits, guards } = &*booking.increment;
@@ -324,15 +278,10 @@ impl State {
 }
 
 impl Transaction {
-    /// For a transaction that has yet to draw. All that begin with one statement share `habit`.
-    pub fn share_turn_habit(&self, habit: &Rc<DrawingHabit>) {
-        self.state().turns.habit = Some(habit.clone());
-    }
-
     /// Comes before anything that needs its rows to itself.
     #[inline]
     pub(super) async fn have_turns(&self) -> Result<()> {
-        if self.state().turns.note_need() { Box::pin(self.take_turns(&[])).await } else { Ok(()) }
+        if self.state().turns.are_lacking() { Box::pin(self.take_turns(&[])).await } else { Ok(()) }
     }
 
     /// For an error that its client is about to hear of. That may have come of definitions which a holder of its rows changes.
@@ -406,7 +355,7 @@ impl Transaction {
         }
         let is_booked = |row: &RowKey| self.state().turns.booked.iter().any(|it| it.0.row == *row);
         let are_all_booked = rows.iter().all(is_booked);
-        if self.state().turns.note_need() {
+        if self.state().turns.are_lacking() {
             self.take_turns(if are_all_booked { &rows } else { &[] }).await?;
         }
         match are_all_booked && rows.iter().all(|row| mode_of(row) >= Some(mode)) {
@@ -425,52 +374,102 @@ impl Transaction {
         is_lazy && !self.has_touched(TreeId::ADVISORY_LOCKS)
     }
 
-    /// For a second run.
-    pub(super) async fn take_overdue_turns(&self) -> Result<()> {
-        let are_overdue = std::mem::take(&mut self.state().turns.are_overdue);
-        if are_overdue { self.have_turns().await } else { Ok(()) }
+    /// For a second run. Later ranks may have drawn since the first, so it needs a new rank, or else the same values.
+    pub(super) async fn prepare_turns_for_rerun(&self) -> Result<()> {
+        let has_rank = self.state().turns.has_rank();
+        if has_rank && self.state().may_give_up_rank() {
+            mark!(second_run_gives_up_its_rank);
+            self.state().turns.ranked_on.clear();
+            self.give_back_all_values();
+            Box::pin(self.request_raw(Request::GiveUpRank)).await?;
+        }
+        if std::mem::take(&mut self.state().turns.are_overdue) {
+            self.have_turns().await?;
+        }
+        self.state().attempt.draws.repeat_used();
+        Ok(())
     }
 
     /// Says whether the draw is to be ranked.
     #[inline]
     pub(super) async fn have_turns_to_draw(&self, draw: Draw) -> Result<bool> {
-        if !self.state().turns.note_need() {
-            return Ok(false);
+        if self.state().turns.are_lacking() {
+            Box::pin(self.take_turns_to_draw(draw)).await?;
         }
-        Box::pin(self.take_turns_to_draw(draw)).await
+        Ok(self.state().turns.is_in_line())
     }
 
-    async fn take_turns_to_draw(&self, draw: Draw) -> Result<bool> {
-        let may_share = {
+    async fn take_turns_to_draw(&self, draw: Draw) -> Result<()> {
+        let (has_rank, may_share) = {
             let state = self.state();
-            let turns = &state.turns;
-            turns.habit.as_ref().is_some_and(|it| it.turns.add_trust(draw.sequence, 0))
-                && state.keeps_locks_until_turns()
-                && !turns.has_rank
+            let (turns, gate) = (&state.turns, &state.attempt.gate);
+            let may_share = state.keeps_locks_until_turns()
                 && !turns.has(Share::ForCommit)
-                // It has shares already if its last draw found the dispenser empty.
-                && !(turns.has(Share::ForDraw) && turns.has(Share::None))
+                && match turns.has_rank() {
+                    true => !turns.has(Share::None),
+                    false => gate.as_ref().is_none_or(|it| !it.has_lost_draw.take()),
+                };
+            (turns.has_rank(), may_share)
         };
-        if !may_share {
-            return self.take_turns(&[]).await.map(|()| false);
+        mark!(lazy_draw_is_ranked, may_share);
+        match (may_share, has_rank) {
+            (true, true) => Ok(()),
+            (true, false) => self.share_turns(Share::ForDraw, Some(draw)).await,
+            (false, _) => self.take_turns(&[]).await,
         }
-        self.share_turns(Share::ForDraw, Some(draw)).await?;
-        let is_ranked = self.state().turns.are_lacking();
-        mark!(lazy_draw_is_ranked, is_ranked);
-        Ok(is_ranked)
+    }
+
+    /// For one that a later rank has drawn ahead of. It may be a batch, whose next run would fare no better under a rank.
+    pub(super) fn lose_draw(&self) -> EngineError {
+        let may_rerun = {
+            let state = self.state();
+            let gate = state.attempt.gate.as_ref().inspect(|it| it.has_lost_draw.set(true));
+            gate.is_some_and(|it| it.can_rerun()) && state.may_give_up_rank()
+        };
+        self.fail(if may_rerun { EngineError::Rerun } else { EngineError::LostTurn })
+    }
+
+    /// [`Self::make_final`], before it moves a sequence. Later ranks may have drawn from that already.
+    pub async fn make_final_without_rank(&self) -> Result<()> {
+        if self.state().turns.has_rank() {
+            return Err(self.lose_draw());
+        }
+        self.make_final().await.map(drop)
     }
 
     #[inline]
     pub(super) async fn have_turns_to_commit(&self) -> Result<()> {
-        self.state().turns.end_watch(1);
         if !self.state().turns.are_lacking() {
             return Ok(());
         }
-        // With no rank it could commit an earlier draw's value past those who share its rows.
-        if self.state().turns.has(Share::ForDraw) && !self.state().turns.has_rank {
-            return Box::pin(self.take_turns(&[])).await;
+        Box::pin(self.take_turns_to_commit()).await
+    }
+
+    /// With no rank, it and the drawers of a row would have that by turns. Each row sends it back for one once at most.
+    async fn take_turns_to_commit(&self) -> Result<()> {
+        let mut is_among_drawers = self.state().turns.booked.iter().any(|it| it.0.is_among_drawers);
+        loop {
+            let may_rank = {
+                let turns = &self.state().turns;
+                !turns.has_rank() && !turns.has(Share::ForCommit)
+            };
+            if is_among_drawers && may_rank {
+                mark!(commit_is_ranked_among_drawers);
+                self.share_turns(Share::ForDraw, Some(Draw::NOTHING)).await?;
+                if !self.state().turns.are_lacking() {
+                    return Ok(());
+                }
+                let Draw { sequence, most } = Draw::NOTHING;
+                self.request_raw(Request::Sequence(sequence, SequenceCall::Draw(most))).await?;
+            } else if is_among_drawers && !self.state().turns.has_rank() {
+                return self.take_turns(&[]).await;
+            }
+            self.share_turns(Share::ForCommit, None).await?;
+            is_among_drawers = std::mem::take(&mut self.state().turns.is_sent_for_rank);
+            if !is_among_drawers {
+                return Ok(());
+            }
         }
-        Box::pin(self.share_turns(Share::ForCommit, None)).await
     }
 
     /// If that is refused, it takes them for itself.
@@ -479,12 +478,36 @@ impl Transaction {
             let turns = &self.state().turns;
             (turns.reservations(false), turns.since())
         };
-        if self.ask_for_turns(locks, since, draw).await?.is_none() {
-            return self.take_turns(&[]).await;
+        let holds_some = self.state().turns.has_rank() && locks.len() > 1;
+        match self.ask_for_turns(locks, since, draw).await {
+            Ok(Some(_)) => {}
+            // A deadlock may have come of the rows that it held while it waited for an earlier rank on another.
+            Err(EngineError::ConcurrentUpdate) if holds_some => return self.take_turns(&[]).await,
+            Ok(None) if self.state().turns.is_sent_for_rank => return Ok(()),
+            Ok(None) => return self.take_turns(&[]).await,
+            Err(error) => return Err(error),
         }
-        let booked = &mut self.state().turns.booked;
-        booked.iter_mut().filter(|it| it.1 == Share::None).for_each(|it| it.1 = share);
+        self.state().turns.booked.iter_mut().for_each(|it| it.1 = share);
         Ok(())
+    }
+
+    /// For a foreign key's check that has only looked. Says whether it holds.
+    pub(super) async fn note_parents(&self, found: Vec<RowKey>) -> Result<bool> {
+        self.state().turns.parents.extend(found);
+        Ok(self.state().turns.are_lacking() || self.lock_parents().await?)
+    }
+
+    /// Says whether all are still there.
+    async fn lock_parents(&self) -> Result<bool> {
+        let locks = {
+            let State { turns, buffer, .. } = &mut *self.state();
+            let is_needed = |row: &RowKey| buffer.find(row).is_some_and(|it| it.mode.is_some());
+            let parents = turns.parents.drain(..).filter(is_needed);
+            Vec::from_iter(parents.map(|row| (row, LockMode::KeyShare, Premise::Present)))
+        };
+        mark!(parents_are_locked_in_turn, !locks.is_empty());
+        Ok(locks.is_empty()
+            || matches!(self.submit(Request::Acquire(locks))?.await?, Reply::Locked(_)))
     }
 
     /// `None` if they are refused.
@@ -496,9 +519,15 @@ impl Transaction {
     ) -> Result<Option<Vec<Option<LockedRow>>>> {
         let answers = match self.request_raw(Request::TakeTurns { locks, since, draw }).await? {
             Reply::Locked(answers) => answers,
-            Reply::Refused | Reply::Unranked => return Ok(None),
+            reply @ (Reply::Refused | Reply::Unranked) => {
+                self.state().turns.is_sent_for_rank = reply == Reply::Unranked && draw.is_none();
+                return Ok(None);
+            }
             reply => unreachable!("{reply:?} to turns"),
         };
+        if draw.is_none() && !self.lock_parents().await? {
+            return Err(self.fail(EngineError::LostTurn));
+        }
         let comparison = {
             let State { turns, attempt, table_locks, .. } = &*self.state();
             let mark = turns.definitions.as_ref().filter(|_| turns.has_used_definitions);

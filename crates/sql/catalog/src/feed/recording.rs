@@ -13,7 +13,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tidepool_base::{Edits, Increment, Row, TransactionId};
-use tidepool_txn::{RowKey, SchemaVersion, Source, TableLock, Transaction};
+use tidepool_txn::{Reliance, RowKey, SchemaVersion, Source, TableLock, TopicSet, Transaction};
 use tidepool_types::{Result, Value, bail};
 
 use super::{
@@ -230,8 +230,14 @@ impl CatalogSession {
             return Ok(());
         }
         let Some(scope) = Box::pin(self.feed_scope(transaction)).await? else { return Ok(()) };
-        transaction.rely_on_definitions_until_commit();
-        let now = Box::pin(self.cache.current()).await?;
+        // A session with definitions of its own relies on the whole database, and may be unable to run again. So it notes just what this asks.
+        let asked = self.has_overlay().then(Arc::<TopicSet>::default);
+        let narrow = asked.clone().map(|it| Reliance::Topics(self.cache.database.0, it));
+        transaction.rely_on_definitions_until_commit(&narrow.unwrap_or_else(|| self.reliance()));
+        let mut now = Box::pin(self.cache.current()).await?;
+        if let Some(asked) = asked {
+            now = Arc::new(now.noting_in(asked));
+        }
         for (_, table, then) in &self.following.borrow().incremented {
             if !Arc::ptr_eq(then, &now)
                 && Followed::of(table, scope, then) != Followed::of(table, scope, &now)

@@ -212,6 +212,7 @@ impl Runner<'_> {
         let (Scratch { found, made, agenda }, width) = (&mut *self.scratch, insertion.values.len());
         // Why a later row could not be made. The errors of those before it come first.
         let (mut failure, mut whole_rows) = (None, 0);
+        host.transaction().expect_rows(insertion.given.len());
         for given in &insertion.given {
             found.clear();
             let mut outcome = Ok(());
@@ -230,6 +231,7 @@ impl Runner<'_> {
                 }
             }
         }
+        host.transaction().expect_rows(0);
         let mut writer = TableWriter::sharing(insertion.layout.clone(), agenda.clone());
         if whole_rows > 1 && !host.transaction().may_assume() {
             let rows = (0..whole_rows).map(|row| &made[row * width..][..width]);

@@ -81,6 +81,7 @@ pub struct Writing<'p> {
     expects_conflict: bool,
     /// An upsert has lately found its row, or has not run yet. So it may be an increment.
     expects_row: bool,
+    has_announced_rows: bool,
     counters: Counters,
     /// While it has a batch of rows whose conflicts it may look for together.
     upserts: Option<Box<Upserts>>,
@@ -164,6 +165,7 @@ impl<'p> Writing<'p> {
             ready_until: 0,
             undrawn,
             single_turns: 0,
+            has_announced_rows: false,
             memory: run.reservation(),
             expects_no_conflict: false,
             expects_conflict: false,
@@ -849,6 +851,7 @@ impl<'p> Operator<'p> for Writing<'p> {
         if let (Scale::Piece { .. }, Action::Merge(_)) = (self.scale, &self.modify.action) {
             self.to_merge.clone_from(&run.piece);
         }
+        self.has_announced_rows = false;
         match self.part(run).is_some() && !run.shares_view {
             true => self.stage = Stage::Adding,
             false => self.input.open(run),
@@ -879,6 +882,11 @@ impl<'p> Operator<'p> for Writing<'p> {
                 return Ok(true);
             }
             (Stage::Reading, Action::Insert { values, .. }) => {
+                if let Kind::Values { rows, .. } = &self.node.inputs[0].kind
+                    && !std::mem::replace(&mut self.has_announced_rows, true)
+                {
+                    host.transaction().expect_rows(rows.len());
+                }
                 match self.gather(values, run, host) {
                     Err(Halt::Failed(error))
                         if !self.pending.is_empty() && error.engine.is_none() =>

@@ -76,6 +76,26 @@ fn an_open_increment_that_shares_its_row_is_not_committed_unsent() {
     }
 }
 
+#[test]
+fn a_shared_increment_beside_a_temporary_table_minds_only_its_own_tables_definitions() {
+    let (_cluster, [mut admin, mut first, mut second]) = start();
+    run(&mut admin, "CREATE TABLE other (id int)");
+    run(&mut second, "CREATE TEMP TABLE scratch (id int)");
+    for (change, ending) in
+        [("ALTER TABLE other ADD note text", "COMMIT"), (PUBLISH, "ERROR 40001")]
+    {
+        reset(&mut admin);
+        for client in [&mut first, &mut second] {
+            run(client, "SET tidepool.increments = lazy");
+            run(client, &format!("BEGIN; {ADD}"));
+        }
+        queue(&mut second, "COMMIT", &mut admin);
+        run(&mut admin, change);
+        run(&mut first, "ROLLBACK");
+        assert_eq!(second.lines(), [ending], "{change}");
+    }
+}
+
 /// The last value of each row that the feed has sent since the last call.
 fn totals(admin: &mut RawClient) -> String {
     let all = "SELECT coalesce(string_agg(substring(encode(data, 'escape') FROM '[0-9]$'), ' '), '')
