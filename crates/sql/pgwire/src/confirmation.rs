@@ -11,7 +11,11 @@
 //! | Descriptions, and errors that say only that the work was given up | the input |
 //! | All that ends in a logged commit | the input, and the commit is that proof |
 //! | More rows of a statement that has since only read at its snapshot | its earlier rows |
+//! | All that ends in a query which has waited only for committed rows | that wait began |
 //! | All else | it was made |
+//!
+//! A query's proof can travel beside its reads, since an evicted node makes no commit. Whatever it reads later, of itself or of
+//! others like it, is how things stood when its log was sealed. The proof puts that moment after the query began.
 
 use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
@@ -42,7 +46,7 @@ pub struct Confirmation {
 /// What a confirmation must have followed.
 #[derive(Clone, Copy)]
 pub enum Proof {
-    Input(Moment),
+    After(Moment),
     AllSoFar,
 }
 
@@ -69,6 +73,7 @@ impl Confirmation {
             self.since.set(now);
         }
         self.unconfirmed_input.set(Some(now));
+        self.end_reading();
         self.note_work();
     }
 
@@ -88,6 +93,7 @@ impl Confirmation {
     pub fn note_answered(&self) {
         self.note_work();
         self.is_answered.set(true);
+        self.end_reading();
     }
 
     /// `None` if these whole messages may go at once.
@@ -101,16 +107,17 @@ impl Confirmation {
             || planted!(proof_from_before_the_wait)
             || planted!(sql_follower_tells_of_unknown) && is_in_doubt(output)
         {
-            self.unconfirmed_input.get().map(Proof::Input)
+            self.unconfirmed_input.get().map(Proof::After)
         } else {
-            Some(Proof::AllSoFar)
+            let reading_since = self.interrupt.get().and_then(|it| it.grounds.reading_since());
+            Some(reading_since.map_or(Proof::AllSoFar, Proof::After))
         }
     }
 
     /// If it fails, none of the output may be sent.
     pub async fn wait(&self, proof: Proof) -> Result<(), EngineError> {
         let (last, grounds) = match proof {
-            Proof::Input(arrival) => (arrival, None),
+            Proof::After(moment) => (moment, None),
             Proof::AllSoFar => (self.engine.now(), self.grounds()),
         };
         // What comes unasked, such as a notification, has only just been made.
@@ -125,6 +132,10 @@ impl Confirmation {
 
     fn grounds(&self) -> Option<u64> {
         self.interrupt.get().map(|it| it.grounds.count())
+    }
+
+    fn end_reading(&self) {
+        self.interrupt.get().inspect(|it| it.grounds.end_reading());
     }
 
     fn has_only_read_on(&self) -> bool {

@@ -112,6 +112,7 @@ impl<'a> Connection<'a> {
             let governed = poll_fn(|context| {
                 let progress =
                     Interrupt::govern(Some(interrupt.clone()), || running.as_mut().poll(context));
+                interrupt.grounds.note_pause();
                 keep_warm(&*running);
                 progress
             });
@@ -197,7 +198,7 @@ impl<'a> Connection<'a> {
         }
         let unread = self.input.unread();
         let sequel = if kind == b'B' { Sequel::of(unread, length) } else { Sequel::Unknown };
-        self.session.look_ahead(|| match sequel {
+        self.session.look_ahead(match sequel {
             Sequel::Run { .. } => frontend::following(&unread[length + sequel.length()..]),
             _ => tidepool_session::Following::Unknown,
         });

@@ -422,6 +422,12 @@ impl Plan {
         self.run_to(host, parameters, most_rows, Some(first)).await
     }
 
+    /// Whether it is a query that locks no rows and calls no routine.
+    pub fn only_reads(&self) -> bool {
+        let Needs { writes, writes_lasting, .. } = self.needs;
+        !(writes || writes_lasting || self.program.calls_functions) && self.calls.is_empty()
+    }
+
     /// Whether it writes rows, and so runs to its end before it shows one.
     pub fn must_run_to_end(&self) -> bool {
         self.command != Command::Select || self.program.ctes.iter().any(|cte| cte.writes)

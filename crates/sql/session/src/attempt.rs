@@ -36,6 +36,8 @@ pub(crate) struct Attempt {
     pub awaits_first_query: bool,
     /// Of the statement that is about to begin: see `lookahead.rs`.
     pub is_commit_next: bool,
+    /// The input has no further statement for the running request.
+    pub ends_request: bool,
     /// The transaction has guessed wrong once.
     has_missed: bool,
     /// It failed as its output was about to be sent. An error can't come after that ReadyForQuery, so

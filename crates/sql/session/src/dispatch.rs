@@ -26,6 +26,10 @@ impl Session {
         }
         match (&prepared.action, &prepared.parsed.node) {
             (Action::Query(plan), _) => {
+                if caller == Caller::Client && self.attempt.ends_request && plan.only_reads() {
+                    let will_commit = self.attempt.is_commit_next && self.block.has_writer;
+                    self.interrupt().grounds.expect_answer(!will_commit);
+                }
                 let earlier_waits = self.transaction().earlier_waits();
                 let rows = match (&prepared.columns, plan.calls()) {
                     (None, _) => tidepool_base::await_apart!(plan.run(self, arguments))?,

@@ -45,12 +45,14 @@ fn first_word(text: &str) -> (&str, &str) {
 }
 
 impl Session {
-    /// Comes before each statement. `look` is called only if the answer may matter.
+    /// Comes before each statement.
     #[inline]
-    pub fn look_ahead<'a>(&mut self, look: impl FnOnce() -> Following<'a>) {
+    pub fn look_ahead(&mut self, following: Following<'_>) {
+        self.attempt.ends_request = following == Following::End;
+        self.interrupt().grounds.expect_answer(false);
         let assumes = self.transaction.as_ref().is_some_and(|it| it.may_assume_rows());
         self.attempt.is_commit_next = !assumes
-            && match look() {
+            && match following {
                 Following::Unknown => false,
                 Following::End => matches!(self.block.phase, Phase::Idle | Phase::Implicit),
                 Following::Prepared(name) => {

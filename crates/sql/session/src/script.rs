@@ -113,7 +113,7 @@ impl Session {
             tokio::task::yield_now().await;
             self.interrupt().check()?;
         }
-        self.look_ahead(|| match script.steps.get(index + 1) {
+        self.look_ahead(match script.steps.get(index + 1) {
             Some(next) if next.statement.parsed.is_commit() => Following::Text("commit"),
             Some(_) => Following::Unknown,
             None => Following::End,

@@ -1,14 +1,25 @@
 //! What a connection's answers rest on, so far as that can spare them a confirmation (`confirmation.rs` in `tidepool-pgwire`).
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Waker};
 
-use crate::Request;
+use tidepool_base::{Moment, mark, planted};
+
+use crate::{Arrivals, Engine, Request};
 
 /// Only the connection's own thread uses it.
 #[derive(Debug, Default)]
 pub struct Grounds {
     count: AtomicU64,
     count_at_logged_commit: AtomicU64,
+    /// The client is to be answered once the running query has read. This only spares questions that would be in vain.
+    is_answer_next: AtomicBool,
+    /// The last request reads committed rows, or takes a snapshot.
+    is_reading: AtomicBool,
+    /// It is such a request that the connection now stops for.
+    awaits_reading: AtomicBool,
+    /// See [`Self::reading_since`]. In nanoseconds, and zero for none.
+    reading_since: AtomicU64,
 }
 
 impl Grounds {
@@ -28,8 +39,50 @@ impl Grounds {
 
     pub(super) fn note_request(&self, request: &Request) {
         use Request::{Cut, Read, ReadOwn, ReadSome, Scan};
-        if !matches!(request, Read { .. } | ReadSome { .. } | ReadOwn { .. } | Scan(_) | Cut(_)) {
+        let reads_on =
+            matches!(request, Read { .. } | ReadSome { .. } | ReadOwn { .. } | Scan(_) | Cut(_));
+        let is_reading = reads_on || matches!(request, Request::Snapshot | Request::ReadLatest(_));
+        self.is_reading.store(is_reading || planted!(proof_from_before_a_lock), Relaxed);
+        if !reads_on {
             self.add();
+            self.end_reading();
+        }
+    }
+
+    pub fn expect_answer(&self, is_next: bool) {
+        self.is_answer_next.store(is_next, Relaxed);
+    }
+
+    /// When a confirmation was asked for, if the connection has since only waited for the committed rows of one statement.
+    pub fn reading_since(&self) -> Option<Moment> {
+        Some(self.reading_since.load(Relaxed)).filter(|it| *it > 0).map(Moment::from_nanos)
+    }
+
+    pub fn end_reading(&self) {
+        self.reading_since.store(0, Relaxed);
+    }
+
+    /// Comes whenever the connection's task stops. So a wait of any other kind ends the reading, and need not say so.
+    pub fn note_pause(&self) {
+        if !self.awaits_reading.load(Relaxed) {
+            self.end_reading();
+        }
+        self.awaits_reading.store(false, Relaxed);
+    }
+
+    /// The last request's reply is not there yet. If it reads, the stores are asked meanwhile.
+    pub(super) fn note_wait(&self, engine: &dyn Engine) {
+        let is_worth_it = self.is_answer_next.load(Relaxed) || planted!(proof_from_before_a_lock);
+        if !(is_worth_it && self.is_reading.load(Relaxed)) {
+            return;
+        }
+        self.awaits_reading.store(true, Relaxed);
+        if self.reading_since().is_none() {
+            mark!(question_goes_beside_a_read, true);
+            let now = engine.now();
+            self.reading_since.store(now.as_nanos(), Relaxed);
+            let unheard = &mut Context::from_waker(Waker::noop());
+            _ = engine.poll_confirmation(Arrivals { first: now, last: now }, unheard);
         }
     }
 

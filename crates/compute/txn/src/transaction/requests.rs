@@ -229,6 +229,7 @@ impl Future for Asking<'_> {
         let mut reply = engine.poll_reply(*id, context);
         if reply.is_pending() {
             slice.restart();
+            interrupt.grounds.note_wait(&**engine);
             // What woke it may be the timer of a lock timeout.
             if std::mem::replace(has_slept, true) && may_wait {
                 engine.lock_wait(*id).into_iter().for_each(|it| interrupt.note_row_wait(it));
