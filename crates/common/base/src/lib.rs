@@ -11,6 +11,7 @@ mod key;
 mod key_map;
 pub mod log_progress;
 mod prefetch;
+pub mod probe;
 mod row;
 pub mod shortcuts;
 pub mod storage;
