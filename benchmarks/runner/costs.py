@@ -20,7 +20,6 @@ SYSTEM_CALL_SECONDS = 1
 PERF_EVENTS = {"system_calls": "raw_syscalls:sys_enter", "instructions": "instructions:u"}
 # What a slow second is most often due to.
 SUSPECTS = {
-    "nodes user_us": "nu", "nodes kernel_us": "nk", "stores user_us": "su", "stores kernel_us": "sk", "nodes link_writes": "lw",
     "machine idle_us": "idle_us",
     "machine stolen_us": "stolen_us",
     "nodes page_splits": "splits",

@@ -42,11 +42,6 @@ class Window:
     def wait(self, seconds: float) -> None:
         if self.turns:
             self.turns.take(self.meter, seconds)
-        import os, sys, threading
-        if os.environ.get("KNOBS"):
-            sys.path.insert(0, os.environ["PROBE_DIR"])
-            import knobs
-            threading.Thread(target=knobs.run, args=(self.meter, seconds), daemon=True).start()
         self.meter.wait(seconds, self.trial.watches_seconds and not self.turns)
 
     def repeat(self, step: str) -> None:

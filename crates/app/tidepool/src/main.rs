@@ -112,7 +112,6 @@ fn main() -> ExitCode {
     }
     let Arguments { command } = Arguments::parse();
     allow_many_connections();
-    tidepool_base::probe::start();
     if command.outlives_hangups()
         && let Err(error) = tidepool_server::reload_secrets_on_hangup()
     {

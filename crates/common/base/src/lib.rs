@@ -11,7 +11,6 @@ mod key;
 mod key_map;
 pub mod log_progress;
 mod prefetch;
-pub mod probe;
 mod row;
 pub mod shortcuts;
 pub mod storage;

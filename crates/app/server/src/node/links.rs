@@ -70,20 +70,8 @@ impl Links {
     }
 
     pub async fn keep_time(self: Arc<Self>, mut ticker: Ticker, after_each: impl Fn()) {
-        let account = std::fs::File::open("/proc/thread-self/schedstat").unwrap();
-        let read = || { use std::os::unix::fs::FileExt; let mut t = [0; 64]; let n = account.read_at(&mut t, 0).unwrap();
-            let c = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-            let f: Vec<f64> = str::from_utf8(&t[..n]).unwrap().split_whitespace().map(|it| it.parse::<f64>().unwrap() / 1e9).collect(); [c.tv_sec as f64 + c.tv_nsec as f64 / 1e9, f[0], f[1]] };
-        let stalls = std::env::var("PROBE_STALLS").ok().map(|it| std::fs::OpenOptions::new().append(true).create(true).open(it).unwrap());
-        let tid = std::fs::read_link("/proc/thread-self").unwrap().file_name().unwrap().to_string_lossy().into_owned();
-        let mut last = read();
         loop {
             ticker.tick().await;
-            if let Some(mut file) = stalls.as_ref() {
-                let new = read();
-                if new[0] - last[0] > 0.012 { use std::io::Write; file.write_all(format!("{tid} {} {} {} {}\n", last[0], new[0], new[1] - last[1], new[2] - last[2]).as_bytes()).ok(); }
-                last = new;
-            }
             self.hub.tick();
             self.hub.vitals.note_turn();
             self.follow_membership();

@@ -172,13 +172,12 @@ impl Pace {
         let wake_ups =
             usage.wake_ups.saturating_sub(before.wake_ups) as f64 / (now - then).as_secs_f64();
         let least = if self.is_choppy { TO_STAY_CHOPPY } else { TO_BECOME_CHOPPY };
-        let least = if tidepool_base::probe::is(6) { (3.5, 0.3, 1000.0) } else { least };
         let is_choppy = own.clients > least.0 && own.ran > least.1 && wake_ups > least.2;
         let may_rest = Shortcut::Rests.is_on();
         self.is_choppy = may_rest && is_choppy && is_alone && self.shares_machine && !is_crowded;
         self.is_crowded = is_crowded;
         let is_short = is_crowded || node.ran > BUSY && node.waited > node.ran * SHORTAGE;
-        let longest = if tidepool_base::probe::is(4) { Duration::from_micros(400) } else if tidepool_base::probe::is(5) { Duration::from_micros(1200) } else if tidepool_base::probe::is(13) { Duration::from_micros(200) } else if tidepool_base::probe::is(14) { Duration::ZERO } else if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
+        let longest = if is_crowded { LONGEST_CROWDED_ROUND } else { LONGEST_ROUND };
         let round = match is_short && may_rest {
             true => (self.node_round + LENGTHEN).min(longest),
             false => self.node_round.saturating_sub(SHORTEN),

@@ -92,7 +92,7 @@ impl Confirmations {
     pub(crate) fn begin_question(&self, now: Moment) -> bool {
         let Progress { asked, in_flight, .. } = &self.progress;
         let is_overdue = now > Moment::from_nanos(asked.load(SeqCst)) + PATIENCE;
-        let add = |count| (count < if tidepool_base::probe::is(1) { 1 } else if tidepool_base::probe::is(2) { 4 } else { MOST_QUESTIONS } || is_overdue).then_some(count + 1);
+        let add = |count| (count < MOST_QUESTIONS || is_overdue).then_some(count + 1);
         let may_ask = self.is_question_due() && in_flight.fetch_update(SeqCst, SeqCst, add).is_ok();
         if may_ask {
             asked.fetch_max(now.as_nanos(), SeqCst);

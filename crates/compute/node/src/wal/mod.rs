@@ -209,7 +209,7 @@ impl Log {
     }
 
     pub fn can_append(&self) -> bool {
-        !self.batch.is_empty() && self.in_flight.len() < if tidepool_base::probe::is(9) { 8 } else if tidepool_base::probe::is(10) { 1 } else if tidepool_base::probe::is(11) { 2 } else { MAX_APPENDS_IN_FLIGHT }
+        !self.batch.is_empty() && self.in_flight.len() < MAX_APPENDS_IN_FLIGHT
             || self.is_batch_full()
     }
 

@@ -165,7 +165,7 @@ impl LaneThread {
         if !writes.is_empty() {
             shared.writing_since.set(Some(Instant::now()));
         }
-        match self.writer.as_ref().filter(|_| self.lane == Lane::Page || tidepool_base::probe::is(0)) {
+        match &self.writer {
             Some(writer) => writer.submit(writes),
             None if writes.is_empty() => {}
             None => {

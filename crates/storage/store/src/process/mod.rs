@@ -70,7 +70,9 @@ impl DataPath {
                 secret,
                 commands: inbox,
                 status: publish,
-                writer: Some(Workers::start(format!("{lane}-writer"), 1, &report)?),
+                writer: (lane == Lane::Page)
+                    .then(|| Workers::start(format!("{lane}-writer"), 1, &report))
+                    .transpose()?,
                 readers: Workers::start(format!("{lane}-reader"), reader_count, &report)?,
                 reports,
             };

@@ -154,7 +154,7 @@ impl Admission {
         state.background.review();
         let long_waits = self.hub.core.lock().long_waits(now);
         let is_jammed = state.jams.review(now, long_waits, state.queue.usually_running());
-        state.queue.review(now, elapsed, strain, is_jammed && !tidepool_base::probe::is(7));
+        state.queue.review(now, elapsed, strain, is_jammed);
         *vitals.demand.lock() = Demand {
             queued: state.queue.waiting(),
             waited: state.queue.waited,

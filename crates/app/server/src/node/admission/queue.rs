@@ -329,7 +329,7 @@ impl Queue {
     }
 
     fn has_room(&self) -> bool {
-        self.all.running() < self.all.limit || tidepool_base::probe::is(8)
+        self.all.running() < self.all.limit
     }
 
     fn is_held(&self, lane: Lane) -> bool {
@@ -337,7 +337,7 @@ impl Queue {
         let headroom = if lane.appetite == Appetite::Greedy { 0.0 } else { MODEST_HEADROOM };
         let peers =
             if lane.appetite == Appetite::Modest { &self.modest_suspects } else { &self.suspects };
-        !tidepool_base::probe::is(7) && lane.is_suspect && peers.running() >= limit + headroom
+        lane.is_suspect && peers.running() >= limit + headroom
     }
 
     fn suspects_with(&mut self, appetite: Appetite) -> &mut Window {
