@@ -44,8 +44,7 @@ pub(super) struct LaneThread {
     pub secret: Secret,
     pub commands: mpsc::UnboundedReceiver<Command>,
     pub status: watch::Sender<Published>,
-    /// The log lane has none: every commit would wait for it to wake, and for this thread again.
-    pub writer: Option<Workers>,
+    pub writer: Workers,
     pub readers: Workers,
     pub reports: mpsc::UnboundedReceiver<Report>,
 }
@@ -165,15 +164,14 @@ impl LaneThread {
         if !writes.is_empty() {
             shared.writing_since.set(Some(Instant::now()));
         }
-        match &self.writer {
-            Some(writer) => writer.submit(writes),
-            None if writes.is_empty() => {}
-            None => {
-                shared.send();
-                // A write that met a full disk may have left another job.
-                shared.has_input.notify_one();
-                writes.into_iter().try_for_each(|job| shared.handle_report(Report::of(job)))?;
-            }
+        if writes.is_empty() || shared.replica.borrow().expects_calls_without_sync() {
+            self.writer.submit(writes);
+        } else {
+            // Each commit would otherwise wait for the writer to wake, and for this thread again.
+            shared.send();
+            // A write that met a full disk may have left another job.
+            shared.has_input.notify_one();
+            writes.into_iter().try_for_each(|job| shared.handle_report(Report::of(job)))?;
         }
         self.readers.submit(reads);
         shared.send();

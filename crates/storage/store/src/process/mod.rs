@@ -70,9 +70,7 @@ impl DataPath {
                 secret,
                 commands: inbox,
                 status: publish,
-                writer: (lane == Lane::Page)
-                    .then(|| Workers::start(format!("{lane}-writer"), 1, &report))
-                    .transpose()?,
+                writer: Workers::start(format!("{lane}-writer"), 1, &report)?,
                 readers: Workers::start(format!("{lane}-reader"), reader_count, &report)?,
                 reports,
             };

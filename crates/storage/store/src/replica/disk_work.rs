@@ -22,6 +22,8 @@ const FULL_BATCH_BYTES: usize = 4 << 20;
 /// for. So these syncs keep their distance, until this much has gathered.
 const PAGE_SYNC_INTERVAL: Duration = Duration::from_millis(8);
 const PAGE_SYNC_BYTES: usize = 256 << 10;
+/// With less than this between confirmations, one is likely to come during a sync.
+const FREQUENT_CONFIRMATIONS: Duration = Duration::from_millis(5);
 /// Beyond this the replica reads for itself, which slows its callers down.
 const MAX_FETCHES: usize = 4096;
 
@@ -45,6 +47,8 @@ pub(super) struct DiskWork {
     is_reviewing: bool,
     is_writing: bool,
     last_write: Moment,
+    /// When a node last asked whether it is still a member.
+    pub last_confirmation: Option<Moment>,
     /// Whether the open batch holds up anything but the acknowledgments of page writes.
     pub is_urgent: bool,
     /// When the sealed batch last found no space, if it still waits for some.
@@ -83,6 +87,12 @@ impl Replica {
             }
         };
         is_due && self.wants_seal()
+    }
+
+    /// Whether calls are likely to come that it can answer during a sync. Its thread should then leave that to another.
+    pub fn expects_calls_without_sync(&self) -> bool {
+        let is_recent = |at| self.now - at < FREQUENT_CONFIRMATIONS;
+        self.lane == Lane::Page || self.disk_work.last_confirmation.is_some_and(is_recent)
     }
 
     /// Whether some work waits for payloads.

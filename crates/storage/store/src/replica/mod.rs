@@ -444,7 +444,10 @@ impl Replica {
                             bytes < AMPLE_ROOM && self.journal.set_aside(self.now, node, bytes);
                         Some(if is_granted { Response::Done } else { Response::NoSpace })
                     }
-                    Request::Confirm => Some(Response::Done),
+                    Request::Confirm => {
+                        self.disk_work.last_confirmation = Some(self.now);
+                        Some(Response::Done)
+                    }
                     _ => self.contents.serve(&mut self.journal, node, request, has_room),
                 };
                 if let Some(response) = response {
