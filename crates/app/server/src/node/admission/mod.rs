@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tidepool_base::{Moment, TransactionId, keep_warm};
 use tidepool_net::now;
 use tidepool_pgwire::{Holder, Turnstile};
@@ -66,9 +67,17 @@ struct State {
     ended_request: bool,
     round: Round,
     lately: Lately,
-    last_review: (Moment, Duration),
+    last_review: Clocks,
     background: Background,
     login_cost: Cost,
+}
+
+/// The time, and for how long the thread has slept and run.
+#[derive(Clone, Copy, Default)]
+struct Clocks {
+    now: Moment,
+    asleep: Duration,
+    ran: Duration,
 }
 
 /// What clients have had since the thread last slept, or did its shard's work. A *step* is one poll of a client.
@@ -92,6 +101,7 @@ struct Lately {
     in_steps: Duration,
     elapsed: Duration,
     asleep: Duration,
+    ran: Duration,
     for_regulars: Duration,
 }
 
@@ -108,7 +118,8 @@ pub(super) struct Seat {
 
 impl Admission {
     pub fn new(hub: Arc<Hub>) -> Rc<Admission> {
-        let state = State { last_review: (now(), Duration::ZERO), ..State::default() };
+        let last_review = Clocks { now: now(), ..Clocks::default() };
+        let state = State { last_review, ..State::default() };
         Rc::new(Admission { hub, state: RefCell::new(state) })
     }
 
@@ -144,13 +155,16 @@ impl Admission {
     pub fn review(&self) {
         let (state, vitals) = (&mut *self.state.borrow_mut(), &self.hub.vitals);
         let (now, asleep) = (now(), vitals.time_asleep());
-        let elapsed = now - state.last_review.0;
+        let elapsed = now - state.last_review.now;
         if elapsed < SHORTEST_REVIEW {
             return;
         }
-        let strain = state.lately.review(elapsed, asleep - state.last_review.1);
+        let ran = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        let before = std::mem::replace(&mut state.last_review, Clocks { now, asleep, ran });
+        state.lately.ran += ran.saturating_sub(before.ran);
+        let strain = state.lately.review(elapsed, asleep - before.asleep);
         state.queue.waiting_steps = state.lately.waiting_steps();
-        state.last_review = (now, asleep);
+        state.queue.share_of_core = state.lately.share_of_core();
         state.background.review();
         let long_waits = self.hub.core.lock().long_waits(now);
         let is_jammed = state.jams.review(now, long_waits, state.queue.usually_running());
@@ -189,6 +203,11 @@ impl Lately {
         awake * self.time_ahead.div_duration_f64(self.in_steps.max(Duration::from_nanos(1)))
     }
 
+    fn share_of_core(&self) -> f64 {
+        let awake = self.elapsed.saturating_sub(self.asleep);
+        self.ran.div_duration_f64(awake.max(Duration::from_nanos(1)))
+    }
+
     fn review(&mut self, elapsed: Duration, asleep: Duration) -> Strain {
         let Lately { steps, steps_ahead, time_ahead, .. } = *self;
         let (elapsed, asleep) = (self.elapsed + elapsed, self.asleep + asleep);
@@ -199,6 +218,7 @@ impl Lately {
             in_steps: self.in_steps * 3 / 4,
             elapsed: elapsed * 3 / 4,
             asleep: asleep * 3 / 4,
+            ran: self.ran * 3 / 4,
             for_regulars: self.for_regulars * 3 / 4,
         };
         let is_queueing =

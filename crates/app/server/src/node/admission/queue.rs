@@ -12,8 +12,10 @@ use super::leavers::Leavers;
 use super::window::{Place, Window};
 use crate::node::line::{Line, Ticket};
 
-/// A saturated thread lets in as many transactions as it ends in this time. Fewer would make thinner batches.
+/// A saturated thread lets in as many transactions as it ends in this much of its own running. Fewer would make thinner batches.
 const RESIDENCE: Duration = Duration::from_millis(30);
+/// Time without a core stretches that, since to hold transactions back would not shorten it. But only so many times.
+const MOST_STRETCH: f64 = 4.0;
 /// The same in a *flood*, when a few modest connections run among greedy ones. It costs up to a tenth of the throughput.
 const RESIDENCE_IN_A_FLOOD: Duration = Duration::from_millis(12);
 /// The same for so many reviews after a jam, since more transactions would only make the next.
@@ -181,6 +183,8 @@ pub(super) struct Queue {
     pub given_up: u64,
     /// How many steps of the running transactions wait behind others, at an average moment.
     pub waiting_steps: f64,
+    /// For how much of the time that it was awake the thread has had a core.
+    pub share_of_core: f64,
 }
 
 impl Default for Queue {
@@ -205,6 +209,7 @@ impl Default for Queue {
             waited: Duration::ZERO,
             given_up: 0,
             waiting_steps: 0.0,
+            share_of_core: 1.0,
         }
     }
 }
@@ -374,7 +379,7 @@ impl Queue {
         let residence = match is_flood {
             true => RESIDENCE_IN_A_FLOOD,
             false if self.reviews_since_jam < RESIDENCE_AFTER_A_JAM.1 => RESIDENCE_AFTER_A_JAM.0,
-            false => RESIDENCE,
+            false => RESIDENCE.div_f64(self.share_of_core.clamp(1.0 / MOST_STRETCH, 1.0)),
         };
         let enough = (self.begun_a_second * residence.as_secs_f64()).max(LEAST_LIMIT);
         // The limit moves by a share of the thread's own queue. Transactions that wait for others take none of its

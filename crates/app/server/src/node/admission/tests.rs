@@ -96,6 +96,22 @@ fn a_saturated_thread_gives_up_throughput_only_for_a_connection_that_pauses() {
 }
 
 #[test]
+fn a_thread_that_waits_for_its_core_lets_in_as_many_more() {
+    let running_with = |share_of_core| {
+        let mut thread = Thread::default();
+        thread.queue.share_of_core = share_of_core;
+        let crowd = thread.crowd(200);
+        for _ in 0..200 {
+            // A transaction takes 50 ms, however many run.
+            (0..10).for_each(|_| thread.tick(Strain::Saturated, false));
+            thread.turn_over(&crowd);
+        }
+        crowd.len() - thread.queue.waiting()
+    };
+    assert!(matches!([1.0, 0.4].map(running_with), [..20, 200]));
+}
+
+#[test]
 fn transactions_that_never_end_keep_no_one_out() {
     for (strain, is_jammed, most_ticks) in [
         (Strain::Light, false, 8),
