@@ -1,7 +1,8 @@
 //! A node whose clock has stopped answers one request, while the cluster evicts it and commits.
 //!
 //! Follows `compute/node/src/confirmation`. The node always believes in its lease. It may ask the stores any number of
-//! times, and messages are late by any amount. The request may wait for a lock before it reads. `leases` covers the voters.
+//! times, and messages are late by any amount. The request may wait for a lock or a timer before it reads. If it then asks for
+//! committed rows, the question may go beside that. `leases` covers the voters.
 
 use stateright::{Model, Property};
 
@@ -11,6 +12,8 @@ pub enum Safeguard {
     AfterTheRequest,
     /// and after its wait was over.
     AfterTheWait,
+    /// A question that goes beside the work counts only for a plain read. A lock may come of a release after the eviction.
+    OnlyPlainReads,
     /// No peer is believed, since it may have been frozen and evicted too.
     OnlyStores,
     /// An era opens only once the evicted node's log is sealed.
@@ -26,8 +29,15 @@ pub struct Confirmations {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Question {
     is_after_request: bool,
+    is_after_wait: bool,
     is_after_reading: bool,
     is_of_next_life: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Operation {
+    locks: bool,
+    is_after_commit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,7 +54,8 @@ pub struct State {
     is_sealed: bool,
     has_committed: bool,
     has_request: bool,
-    /// It ends the request's wait.
+    /// What it sends to the row's owner, once any other wait is over.
+    operation: Option<Operation>,
     reading: Option<Reading>,
     question: Option<Question>,
     echo: Option<Question>,
@@ -58,11 +69,19 @@ pub enum Action {
     Commit,
     Rejoin,
     Request,
+    Send { locks: bool },
     Read,
     Ask,
     PeerEchoes,
     StoresEcho,
     Answer,
+}
+
+impl State {
+    /// Whether it has answered without knowing of the commit.
+    fn has_old_answer(&self) -> bool {
+        self.has_answered && self.reading.is_some_and(|it| !it.is_by_next_life)
+    }
 }
 
 impl Confirmations {
@@ -77,11 +96,14 @@ impl Confirmations {
             Action::Seal => state.is_evicted,
             Action::Commit => state.is_evicted && (state.is_sealed || self.lacks(Safeguard::Seal)),
             Action::Rejoin => state.has_committed,
-            Action::Read => state.has_request && state.reading.is_none(),
+            Action::Send { .. } => state.has_request && state.operation.is_none(),
+            Action::Read => state.operation.is_some() && state.reading.is_none(),
             Action::PeerEchoes => self.lacks(Safeguard::OnlyStores),
             Action::StoresEcho => !state.is_sealed || is_of_next_life,
             Action::Answer => state.reading.zip(state.echo).is_some_and(|(reading, echo)| {
+                let is_plain = state.operation.is_some_and(|it| !it.locks);
                 let is_late_enough = echo.is_after_reading
+                    || echo.is_after_wait && (is_plain || self.lacks(Safeguard::OnlyPlainReads))
                     || echo.is_after_request && self.lacks(Safeguard::AfterTheWait)
                     || self.lacks(Safeguard::AfterTheRequest);
                 let is_same_life = reading.is_by_next_life || !echo.is_of_next_life;
@@ -102,7 +124,8 @@ impl Model for Confirmations {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         let all = [Evict, Seal, Commit, Rejoin, Request, Read, Ask, PeerEchoes, StoresEcho, Answer];
-        actions.extend(all.into_iter().filter(|&action| self.allows(state, action)));
+        let sends = [false, true].map(|locks| Send { locks });
+        actions.extend(all.into_iter().chain(sends).filter(|&action| self.allows(state, action)));
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
@@ -113,6 +136,9 @@ impl Model for Confirmations {
             Action::Commit => state.has_committed = true,
             Action::Rejoin => state.has_rejoined = true,
             Action::Request => state.has_request = true,
+            Action::Send { locks } => {
+                state.operation = Some(Operation { locks, is_after_commit: state.has_committed })
+            }
             Action::Read => {
                 state.reading = Some(Reading {
                     is_by_next_life: state.has_rejoined,
@@ -122,6 +148,7 @@ impl Model for Confirmations {
             Action::Ask => {
                 state.question = Some(Question {
                     is_after_request: state.has_request,
+                    is_after_wait: state.operation.is_some(),
                     is_after_reading: state.reading.is_some(),
                     is_of_next_life: state.has_rejoined,
                 })
@@ -135,12 +162,18 @@ impl Model for Confirmations {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(
-                "an answer has each commit from before its reading",
+                "an answer has each commit from before it was sought",
                 |_, it: &State| {
-                    let is_old =
-                        it.reading.is_some_and(|it| it.is_after_commit && !it.is_by_next_life);
-                    !(it.has_answered && is_old)
+                    !(it.has_old_answer() && it.operation.is_some_and(|it| it.is_after_commit))
                 },
+            ),
+            Property::always("a lock has each commit from before its grant", |_, it: &State| {
+                let is_lock = it.operation.is_some_and(|it| it.locks);
+                !(it.has_old_answer() && is_lock && it.reading.is_some_and(|it| it.is_after_commit))
+            }),
+            Property::sometimes(
+                "a read is answered by a question from before it",
+                |_, it: &State| it.has_answered && it.echo.is_some_and(|it| !it.is_after_reading),
             ),
             Property::sometimes("an evicted node gives an earlier reading", |_, it: &State| {
                 it.has_answered

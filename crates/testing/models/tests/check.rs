@@ -212,7 +212,7 @@ fn leases_need_each_safeguard() {
 fn confirmations_are_safe_and_need_each_safeguard() {
     use confirmations::{Confirmations, Safeguard::*};
     println!("confirmations: {} states", verify(Confirmations { without: None }));
-    for safeguard in [AfterTheRequest, AfterTheWait, OnlyStores, Seal, SameLife] {
+    for safeguard in [AfterTheRequest, AfterTheWait, OnlyPlainReads, OnlyStores, Seal, SameLife] {
         expect_violation(safeguard, refute(Confirmations { without: Some(safeguard) }));
     }
 }

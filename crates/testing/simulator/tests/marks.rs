@@ -149,3 +149,8 @@ fn a_prepared_transaction_meets_a_recovery_a_queue_ddl_and_a_spill() {
         Shape::draw(seed, None).with_spills()
     });
 }
+
+#[test]
+fn a_question_to_the_stores_goes_beside_a_read() {
+    assert_reached("question_goes_beside_a_read", |seed| Shape::draw(seed, None).with_sql());
+}

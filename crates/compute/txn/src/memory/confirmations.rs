@@ -15,6 +15,8 @@ pub(super) struct Confirmations {
     waiters: Option<Vec<Waker>>,
     evicted_at: Moment,
     confirmed_until: Option<Moment>,
+    /// While reads are held up.
+    pub readers: Option<Vec<Waker>>,
 }
 
 impl Confirmations {
@@ -55,6 +57,20 @@ impl MemoryEngine {
     pub fn confirm_nothing_later(&self) {
         let confirmations = &mut self.0.borrow_mut().confirmations;
         confirmations.confirmed_until = Some(confirmations.read_clock());
+    }
+
+    /// As if the rows were on a distant node.
+    pub fn hold_reads(&self) {
+        self.0.borrow_mut().confirmations.readers.get_or_insert_default();
+    }
+
+    pub fn is_read_held(&self) -> bool {
+        self.0.borrow().confirmations.readers.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    pub fn release_reads(&self) {
+        let readers = self.0.borrow_mut().confirmations.readers.take();
+        readers.into_iter().flatten().for_each(Waker::wake);
     }
 
     pub fn is_confirmation_awaited(&self) -> bool {

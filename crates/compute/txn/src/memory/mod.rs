@@ -215,6 +215,19 @@ impl Engine for MemoryEngine {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
+        let is_read = matches!(
+            database.open(transaction).request,
+            Some(
+                Request::Read { .. }
+                    | Request::ReadSome { .. }
+                    | Request::ReadLatest(_)
+                    | Request::Scan(_)
+            )
+        );
+        if let Some(readers) = database.confirmations.readers.as_mut().filter(|_| is_read) {
+            readers.push(context.waker().clone());
+            return Poll::Pending;
+        }
         let open = database.open(transaction);
         let request = open.request.take().expect("a reply needs a request");
         open.blockers.clear();

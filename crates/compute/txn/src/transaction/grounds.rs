@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Waker};
 
-use tidepool_base::{Moment, mark, planted};
+use tidepool_base::{Moment, mark};
 
 use crate::{Arrivals, Engine, Request};
 
@@ -42,7 +42,7 @@ impl Grounds {
         let reads_on =
             matches!(request, Read { .. } | ReadSome { .. } | ReadOwn { .. } | Scan(_) | Cut(_));
         let is_reading = reads_on || matches!(request, Request::Snapshot | Request::ReadLatest(_));
-        self.is_reading.store(is_reading || planted!(proof_from_before_a_lock), Relaxed);
+        self.is_reading.store(is_reading, Relaxed);
         if !reads_on {
             self.add();
             self.end_reading();
@@ -72,13 +72,12 @@ impl Grounds {
 
     /// The last request's reply is not there yet. If it reads, the stores are asked meanwhile.
     pub(super) fn note_wait(&self, engine: &dyn Engine) {
-        let is_worth_it = self.is_answer_next.load(Relaxed) || planted!(proof_from_before_a_lock);
-        if !(is_worth_it && self.is_reading.load(Relaxed)) {
+        if !(self.is_answer_next.load(Relaxed) && self.is_reading.load(Relaxed)) {
             return;
         }
         self.awaits_reading.store(true, Relaxed);
         if self.reading_since().is_none() {
-            mark!(question_goes_beside_a_read, true);
+            mark!(question_goes_beside_a_read);
             let now = engine.now();
             self.reading_since.store(now.as_nanos(), Relaxed);
             let unheard = &mut Context::from_waker(Waker::noop());

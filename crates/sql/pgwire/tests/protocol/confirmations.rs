@@ -129,3 +129,58 @@ fn a_logged_commit_asks_for_no_later_proof() {
     let told = told_after_a_wait("SELECT pg_advisory_lock(1)", request);
     assert_eq!(told.last().unwrap(), "UPDATE 1");
 }
+
+/// What is told last, if the node is confirmed only up to some time in the request's first wait for rows.
+fn told_after_a_read(preparation: &str, request: &str) -> String {
+    let server = TestServer::start();
+    let mut client = server.connect();
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)";
+    for sql in [schema, preparation, request] {
+        client.query(sql).lines();
+    }
+    server.ask(MemoryEngine::hold_reads);
+    client.query(request).send();
+    eventually(&format!("{request} reads"), || server.ask(MemoryEngine::is_read_held));
+    server.ask(MemoryEngine::confirm_nothing_later);
+    server.ask(MemoryEngine::release_reads);
+    client.lines().pop().unwrap()
+}
+
+#[test]
+fn a_proof_may_go_beside_the_reads_of_a_query() {
+    for preparation in ["", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"] {
+        for query in ["SELECT n FROM t WHERE id = 1", "SELECT sum(n) FROM t"] {
+            assert_eq!(told_after_a_read(preparation, query), "SELECT 1", "{preparation}; {query}");
+        }
+    }
+}
+
+#[test]
+fn but_it_covers_no_later_wait_or_lock() {
+    for request in [
+        "SELECT n, pg_sleep(0.01) FROM t WHERE id = 1",
+        "SELECT pg_advisory_xact_lock(n) FROM t WHERE id = 1",
+        "SELECT FROM t WHERE n = 0 FOR UPDATE",
+        "SELECT n FROM t WHERE id = 1; SELECT pg_sleep(0.01)",
+    ] {
+        assert_eq!(told_after_a_read("", request), "FATAL 57P03", "{request}");
+    }
+}
+
+#[test]
+fn the_stores_are_asked_during_a_read_only_if_no_commit_will_do_so() {
+    for (request, is_asked) in [
+        ("SELECT n FROM t WHERE id = 1", true),
+        ("UPDATE t SET n = 1 WHERE n = 0", false),
+        ("SELECT n FROM t WHERE id = 1; UPDATE t SET n = 1 WHERE id = 2", false),
+    ] {
+        let (server, mut client) = unconfirmed("ALTER TABLE t ADD n int");
+        server.ask(|it| it.release_confirmations(false));
+        client.query(request).lines();
+        server.ask(MemoryEngine::hold_confirmations);
+        server.ask(MemoryEngine::hold_reads);
+        client.query(request).send();
+        eventually("it reads", || server.ask(MemoryEngine::is_read_held));
+        assert_eq!(server.ask(MemoryEngine::is_confirmation_awaited), is_asked, "{request}");
+    }
+}

@@ -174,3 +174,18 @@ fn a_quorum_confirms_whichever_store_is_cut_off_until_the_log_is_sealed() {
     cluster.recover(2, 1);
     assert_eq!(cluster.ask(1, StorageCommand::Confirm), StorageEvent::Fenced);
 }
+
+#[test]
+fn the_logs_thread_leaves_its_syncs_to_another_only_while_confirmations_come() {
+    let expects_calls = |cluster: &mut Cluster| {
+        let store = cluster.machine(A).store.as_mut().unwrap();
+        store.replica(Lane::Log).expects_calls_without_sync()
+    };
+    let mut cluster = Cluster::new();
+    cluster.save(1, append(0, "first"));
+    assert!(!expects_calls(&mut cluster));
+    cluster.start(1, StorageCommand::Confirm);
+    cluster.run_until(expects_calls);
+    cluster.run(100);
+    assert!(!expects_calls(&mut cluster));
+}
