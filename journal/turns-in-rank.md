@@ -42,7 +42,7 @@ The runs of a column shared a cluster, so in the first a spelling also paid for 
 | a second hot row, after the draw in 10% | not run | 0, and 40001s | 89% of the twin at 20 ms, when a rank joins that row's drawers |
 | two rows in one `VALUES` list | 20 | not run | 580 |
 
-After a lock of 2 s, a drawer that idled for 2 s, and a node's pause of 1 s, the rate was back within 1 to 3 s, and no one failed.
+After a lock of 2 s, a drawer that idled for 2 s, and a node's pause of 1 s, the rate was back within 1 to 3 s, and no one failed. After a second in which a fifth of the keys were duplicates, it took 4 s.
 
 ## What failed
 
