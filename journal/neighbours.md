@@ -17,8 +17,10 @@ All figures are from 3x1, 60 clients and round trips of 20 ms, for clients too. 
 | A handler may catch an assumed duplicate | `function+caught-duplicates-last` | 25 | 598 |
 | A missing entry of an index is assumed to stay so | `pipeline+missing-numbers` | 316 | 629 |
 | A second run looks at its suspects before it draws | `pipeline+overdrafts-last` | 181 | 543 |
+| An increment's subquery reads early | `pipeline+fee-from-tariff` | 11 | 572 |
+| A list of keys is an increment of each | `pipeline+two-hot-in-a-list` | 13 | 231 |
 
-The early reads and the last row were measured on top of dry runs, and gained nothing without them: the old habit never tried a rank again once its transactions had read. The last row even fell to 31 then.
+The early reads and the overdrafts were measured on top of dry runs, and gained nothing without them: the old habit never tried a rank again once its transactions had read. The overdrafts even fell to 31 then.
 
 ## A read after the increment
 
@@ -37,6 +39,8 @@ One that can't go on so runs again with locks, and those like it don't try for h
 
 They lock their rows warily, and take a snapshot as soon as one is busy. At a hot row that was each time, and they never joined its chain. Each UPDATE is now planned as a statement by itself, and is an increment if all that have yet to lock their rows can be.
 We first thought of keeping the statement wary. But its premises would then be refused at any busy row, and each second run would make the row busy for the next. So it is sent back from a wait, as a pipeline is.
+
+A list of primary keys is made of such parts too, if one of its rows is crowded. A subquery reads early whether or not its statement's row is. We first asked that too, and gained nothing: a statement with a snapshot joins no chain, so it never heard of the crowd.
 
 ## Conflicts
 

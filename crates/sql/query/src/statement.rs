@@ -55,6 +55,7 @@ pub struct Plan {
     calls: Vec<Call>,
     pub(crate) program: Program,
     pub(crate) shortcut: Option<Shortcut>,
+    listed: Option<Box<plan::ListedIncrements>>,
     flat: Option<Flat>,
     pub(crate) explain: Option<ExplainOptions>,
     pub(crate) refinement: Option<Refinement>,
@@ -166,6 +167,7 @@ impl Plan {
             needs,
             calls: Vec::new(),
             shortcut: Shortcut::find(&program),
+            listed: plan::ListedIncrements::find(&program).map(Box::new),
             flat: with_room(|| Flat::find(&program)),
             refinement: bound.and_then(|bound| Refinement::of(bound, &program)),
             guess_habit: guess_habit(&program),
@@ -194,6 +196,7 @@ impl Plan {
                 shared_table_locks: self.shared_table_locks.clone(),
                 calls: Vec::new(),
                 shortcut: Shortcut::find(&program),
+                listed: plan::ListedIncrements::find(&program).map(Box::new),
                 flat: None,
                 refinement: None,
                 guess_habit: guess_habit(&program),
@@ -324,7 +327,11 @@ impl Plan {
     /// waited as long itself, and would then get their newest versions in PostgreSQL too.
     pub async fn await_earlier_statements(&self, transaction: &Transaction) -> Result<()> {
         for &source in &self.sources {
-            if source != Source::Rows || !transaction.would_read_early() {
+            let may_read_early = || {
+                matches!(self.shortcut, Some(Shortcut::WithLookups(..)))
+                    || transaction.would_read_early()
+            };
+            if source != Source::Rows || !may_read_early() {
                 transaction.observe(source).await?;
             }
         }
@@ -384,6 +391,10 @@ impl Plan {
                 .await?
         {
             return Ok(1);
+        } else if let (Some(listed), None) = (&self.listed, &self.explain)
+            && let Some(rows) = Box::pin(listed.run(host, parameters)).await?
+        {
+            return Ok(rows);
         }
         let verdict = match flat {
             Some(flat) if most_rows > 0 => flat.run(host, parameters, first.as_deref_mut()).await?,

@@ -125,3 +125,28 @@ fn the_updates_of_a_with_share_their_rows() {
         "SELECT total, (SELECT string_agg(n::text, ' ' ORDER BY id) FROM accounts) FROM fees";
     assert_eq!(rows(client, books), ["4|60 140"]);
 }
+
+#[test]
+fn a_list_of_keys_and_an_amount_from_another_row_share_a_crowded_row() {
+    for sql in [
+        "UPDATE accounts SET n = n + CASE WHEN id = 1 THEN 1 ELSE 3 END WHERE id IN (2, 1, 2)",
+        "UPDATE accounts SET n = n + 1 WHERE id = 1; UPDATE accounts SET n = n + (SELECT revision + 3 FROM tariffs WHERE id = 1) WHERE id = 2",
+    ] {
+        let (cluster, is_over) = (bank(), &AtomicBool::new(false));
+        thread::scope(|threads| {
+            let _stop = Stop(is_over);
+            for number in 0..12_u16 {
+                let (mut client, sql) = (cluster.connect(number % 3), format!("{sql}; {ENTRY}"));
+                threads.spawn(move || {
+                    while !is_over.load(Relaxed) {
+                        client.batch_execute(&sql).unwrap()
+                    }
+                });
+            }
+            eventually("they share the row", || cluster.metric(RANKED) > 300.0);
+        });
+        let books =
+            "SELECT n - 100 - (2 * id - 1) * (SELECT count(*) - 1 FROM entries) FROM accounts";
+        assert_eq!(rows(&mut cluster.connect(0), books), ["0", "0"], "{sql}");
+    }
+}

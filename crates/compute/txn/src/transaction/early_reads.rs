@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use tidepool_base::{KeyRange, Timestamp, TreeId, mark};
+use tidepool_base::{KeyRange, Row, Timestamp, TreeId, mark};
 use tokio::time::Instant;
 
 use super::buffer::Slot;
@@ -100,17 +100,30 @@ impl Transaction {
     #[inline]
     pub fn would_read_early(&self) -> bool {
         let state = self.state();
-        state.attempt.premises.is_ahead_of_locks() && self.may_read_early(&state)
+        let is_crowded = |slot: &Slot| slot.is_increment() && self.is_crowded(&slot.row);
+        state.attempt.premises.is_ahead_of_locks()
+            && (state.has_read_early() || state.buffer.slots().iter().any(is_crowded))
+            && state.may_read_early()
     }
 
-    fn may_read_early(&self, state: &State) -> bool {
-        let attempt = &state.attempt;
-        let is_crowded = |slot: &Slot| slot.is_increment() && self.0.engine.is_crowded(&slot.row);
+    /// For an increment's subquery, which would otherwise make it a lock at a snapshot. `None` if it can't read this one early.
+    pub async fn read_early(&self, row: &RowKey) -> Result<Option<Option<Row>>> {
+        let view = self.view();
+        let may = view.is_sole_handle() && self.state().may_read_early();
+        match may && view.read_early(std::slice::from_ref(row), false).await? {
+            true => view.get(row).await.map(Some),
+            false => Ok(None),
+        }
+    }
+}
+
+impl State {
+    fn may_read_early(&self) -> bool {
+        let attempt = &self.attempt;
         let (Some(gate), Some(habit)) = (&attempt.gate, &attempt.rank_notes.habit) else {
             return false;
         };
-        state.may_lock_out_of_order()
-            && (state.has_read_early() || state.buffer.slots().iter().any(is_crowded))
+        self.may_lock_out_of_order()
             && gate.suspects.borrow().stale_runs.0 < MOST_STALE_RUNS
             && habit.reads_in_place_until.get().is_none_or(|it| it <= Instant::now())
             && attempt.may_assume()
@@ -119,8 +132,8 @@ impl Transaction {
             && attempt.guess.is_none()
             && !attempt.staging.is_staged()
             && !attempt.premises.chain.is_involved()
-            && !state.shares_rows()
-            && !state.has_snapshot_to_lend()
+            && !self.shares_rows()
+            && !self.has_snapshot_to_lend()
     }
 }
 

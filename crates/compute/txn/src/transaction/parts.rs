@@ -9,19 +9,33 @@
 use tidepool_base::{Shortcut, mark};
 
 use super::buffer::Slot;
-use super::{State, View};
-use crate::RowKey;
+use super::{State, Transaction, View};
+use crate::{EngineError, RowKey};
 
 impl State {
     /// Comes first in an increment, and says whether it is a part that must lock its row instead.
     #[inline]
     pub(super) fn turns_down_part(&mut self, row: &RowKey) -> bool {
         let Some(earlier) = &self.attempt.earlier_parts else { return false };
-        let is_ahead = self.attempt.rank_notes.watch.as_ref().is_some_and(|it| it.is_ahead());
-        let is_free = is_ahead || self.buffer.find(row).is_none_or(Slot::is_blank);
-        let may_assume = is_free && !earlier.contains(row) && !self.is_suspect(row);
+        let may_assume = self.may_be_part(row) && !earlier.contains(row);
         self.attempt.earlier_parts.iter_mut().for_each(|all| all.push(row.clone()));
         !may_assume
+    }
+
+    fn may_be_part(&self, row: &RowKey) -> bool {
+        let is_ahead = self.attempt.rank_notes.watch.as_ref().is_some_and(|it| it.is_ahead());
+        (is_ahead || self.buffer.find(row).is_none_or(Slot::is_blank)) && !self.is_suspect(row)
+    }
+}
+
+impl Transaction {
+    pub fn may_be_part(&self, row: &RowKey) -> bool {
+        self.state().may_be_part(row)
+    }
+
+    /// Whether this thread's transactions have lately met others there.
+    pub fn is_crowded(&self, row: &RowKey) -> bool {
+        self.0.engine.is_crowded(row)
     }
 }
 
@@ -34,7 +48,6 @@ impl View {
             && transaction.may_guess_twice()
             && transaction.may_assume_rows()
             && transaction.state().attempt.waits.may_be_repeated()
-            && !transaction.state().attempt.staging.is_staged()
             && !transaction.shares_rows();
         if may_assume {
             self.own_state().is_wary = false;
@@ -42,6 +55,11 @@ impl View {
             transaction.state().attempt.waits.note_unrepeatable();
         }
         may_assume
+    }
+
+    /// For a statement that can neither finish as it has begun, nor go on in another way.
+    pub fn give_up_parts(&self) -> EngineError {
+        self.transaction().fail(EngineError::Rerun)
     }
 
     /// Makes one part, and returns its row if that has added to it. `earlier` has those of the others.

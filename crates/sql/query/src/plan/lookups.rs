@@ -85,7 +85,7 @@ impl Lookups {
         self.lookups.is_empty() && self.session_calls.is_empty()
     }
 
-    /// The statement's parameters and then their values, if the transaction holds the rows of all the subqueries.
+    /// The statement's parameters and then their values, if the transaction holds the rows of all the subqueries, or can read them early.
     pub async fn parameters(
         &self,
         host: &mut dyn Host,
@@ -150,10 +150,11 @@ impl Lookup {
         let Ok(Location::At(at)) = locate(table, &self.row, &inputs, transaction).await else {
             return Ok(None);
         };
-        if !transaction.keeps_others_from(&at) {
-            return Ok(None);
-        }
-        let Some(row) = transaction.view().get_alone(&at).await? else { return Ok(None) };
+        let row = match transaction.keeps_others_from(&at) {
+            true => transaction.view().get_alone(&at).await?,
+            false => transaction.read_early(&at).await?.flatten(),
+        };
+        let Some(row) = row else { return Ok(None) };
         let mut columns = Vec::new();
         table.decode_row(&row, &mut columns)?;
         let inputs = Inputs::new(&columns, parameters, host.context());

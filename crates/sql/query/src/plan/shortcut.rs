@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidepool_base::Shortcut as Switch;
 use tidepool_catalog::ObjectId;
 use tidepool_txn::{IncrementHabit, LockMode};
-use tidepool_types::{Result, Value};
+use tidepool_types::{Context, Result, Value};
 
 use super::increment::IncrementPlan;
 use super::lookups::Lookups;
@@ -108,6 +108,12 @@ impl Shortcut {
         } else {
             Shortcut::WithLookups(lookups, Box::new(shortcut))
         })
+    }
+
+    /// Whether nothing but its transaction could keep it from being made.
+    pub fn is_sure(&self, parameters: &[Value], context: &Context) -> bool {
+        matches!(self, Shortcut::Increment(it)
+            if it.steady.is_empty() && !it.has_triggers && it.plan.prepare(parameters, context).is_some())
     }
 
     /// Returns true if it wrote the row, and then leaves what RETURNING asks for in `outputs`. If false it has
