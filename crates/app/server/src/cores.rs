@@ -41,23 +41,11 @@ impl CoreShare {
         first..first + cores / self.parts
     }
 
-    /// Those of so many that are in no share.
-    fn left_over(self, cores: usize) -> impl Iterator<Item = usize> {
-        let shares = move || (1..=self.parts).map(move |number| CoreShare { number, ..self });
-        (0..cores).filter(move |core| !shares().any(|it| it.of(cores).contains(core)))
-    }
-
-    /// Confines the calling thread to the cores on which no node has a loop, if there are any.
-    pub(crate) fn keep_off_all(self) {
-        let (cores, mut spare) = (allowed_cores(), CpuSet::new());
-        self.left_over(cores.len()).for_each(|it| spare.set(cores[it]));
-        sched_setaffinity(None, &spare).ok();
-    }
-
     /// Confines the calling thread, unless the share has too few cores for the node's `threads`.
     /// If all the nodes' threads would fill most of the machine, each gets one core.
     pub(crate) fn enter(self, thread: usize, threads: usize) {
-        let cores = allowed_cores();
+        let Ok(allowed) = sched_getaffinity(Some(getpid())) else { return };
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         if cores.len() / self.parts >= threads {
             let mut share = CpuSet::new();
             let ours = &cores[self.of(cores.len())];
@@ -68,11 +56,6 @@ impl CoreShare {
             sched_setaffinity(None, &share).ok();
         }
     }
-}
-
-fn allowed_cores() -> Vec<usize> {
-    let allowed = sched_getaffinity(Some(getpid())).unwrap_or_default();
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
 /// For a thread that an event loop has started: it may run wherever the process may.
@@ -88,7 +71,6 @@ mod tests {
     fn the_shares_are_equal_and_spread_out() {
         let share = |number| format!("{number}/6").parse::<CoreShare>();
         assert!((1..=6).flat_map(|number| share(number).unwrap().of(8)).eq([0, 1, 2, 4, 5, 6]));
-        assert!(share(2).unwrap().left_over(8).eq([3, 7]));
         assert!(share(0).is_err() && share(7).is_err());
     }
 }

@@ -34,7 +34,6 @@ mod memory;
 mod observer;
 mod outbox;
 mod pace;
-mod pool;
 mod ports;
 mod prefault;
 mod prepared;
@@ -137,7 +136,6 @@ pub fn run_node(
         let watcher =
             watcher::Watcher::start(node.options.cluster.clone(), node.watched.subscribe());
         watchdog::start(links.clone())?;
-        pool::start(node.clone())?;
         let NodeOptions { name, listen, sql: address, .. } = &node.options;
         let threads = node.hubs.len();
         tracing::info!(name, listen, sql = address, threads, build = %this_build(), "the node has started");
