@@ -144,7 +144,8 @@ impl Guard {
             if is_due || bytes > self.usual_bytes.min(near.threshold_bytes) {
                 mimalloc::collect(true);
                 given_back = Instant::now();
-            } else {
+                process.prefault.forget();
+            } else if is_busy {
                 process.prefault.touch(2 + process.hubs.len() / 8);
             }
             sessions.set_shortage((bytes > near.threshold_bytes).then(|| Shortage {
