@@ -11,6 +11,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
+use std::time::Duration;
 
 use mimalloc::MiMalloc;
 use tidepool_base::Footprint;
@@ -54,6 +55,16 @@ pub(crate) fn cache_on_this_thread() {
     let ends = [const { Cell::new((0, 0)) }; _];
     let rings = [const { [const { Cell::new(ptr::null_mut()) }; _] }; _];
     CACHE.set(Some(Box::leak(Box::new(Cache { ends, rings }))));
+}
+
+/// After so long the allocator gives freed memory back to the kernel, which must clear it before its next use.
+pub fn keep_freed_memory_for(time: Duration) {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, time.as_secs() as _);
+}
+
+/// It gives larger blocks than this back at once. By itself it does so from 32 MiB on.
+pub fn keep_freed_blocks_up_to(bytes: usize) {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, (bytes >> 10) as _);
 }
 
 /// Where the calling thread's heap, as opposed to its cache, would put a block of this size.

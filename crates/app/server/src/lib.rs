@@ -37,7 +37,7 @@ mod store_links;
 mod task;
 mod watcher;
 
-pub use allocator::Allocator;
+pub use allocator::{Allocator, keep_freed_blocks_up_to, keep_freed_memory_for};
 pub use book::StoreBook;
 pub use commits::Logs;
 pub use error::ServerError;

@@ -39,6 +39,9 @@ impl Backup {
             }
             return Ok(ExitCode::SUCCESS);
         }
+        // Each segment takes the memory that the last one has freed (journal/payday-tail.md).
+        tidepool_server::keep_freed_memory_for(std::time::Duration::from_secs(60));
+        tidepool_server::keep_freed_blocks_up_to(128 << 20);
         until_stopped(&stop, tidepool_backup::backup(cluster, &self.options, &stop, &announce))
     }
 }

@@ -131,11 +131,8 @@ impl Guard {
         let mut near = Tripwire::at(self.limit_bytes - self.room_bytes / 4);
         let mut over = Tripwire::at(self.limit_bytes);
         let (sessions, mut given_back) = (process.clients.sessions(), Instant::now());
-        // In seconds. The allocator's own timer then never runs out.
-        mimalloc::option_set(
-            mimalloc::sys::mi_option_arena_purge_mult,
-            (2 * KEPT_FOR[1].as_secs()) as _,
-        );
+        // The allocator's own timer then never runs out.
+        crate::keep_freed_memory_for(2 * KEPT_FOR[1]);
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
             let Some(bytes) = self.resident_bytes() else { continue };
