@@ -7,6 +7,7 @@ use std::sync::{Arc, Barrier, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use clap::value_parser;
+use futures_util::stream::{self, StreamExt};
 use tokio::task::JoinSet;
 
 use crate::audit::{read_books, read_transfers};
@@ -24,6 +25,8 @@ use crate::{Check, Error, Scenario, Second, Summary, Target, block_on, cores, fr
 
 const TRANSFER_FUNCTION: &str = include_str!("../../../../benchmarks/payday/function.sql");
 const REQUESTS_TABLE: &str = "CREATE TABLE IF NOT EXISTS transfer_requests (key uuid PRIMARY KEY)";
+/// For each thread. A login is mostly round trips, so one at a time would take minutes for a large run.
+const LOGINS_AT_ONCE: usize = 16;
 
 #[derive(Clone, clap::Args)]
 pub struct RunOptions {
@@ -287,10 +290,8 @@ async fn drive(
     let receipts = Default::default();
     let crew = Rc::new(Crew { options: options.clone(), bank, tally, receipts, schedule });
 
-    let mut connected = Vec::new();
-    for number in numbers {
-        connected.push(Client::connect(crew.clone(), number).await);
-    }
+    let logins = stream::iter(numbers).map(|number| Client::connect(crew.clone(), number));
+    let connected: Vec<_> = logins.buffered(LOGINS_AT_ONCE).collect().await;
     let mut batch_clients = None;
     if is_first && options.scenario == Scenario::Day && !options.no_batches {
         let connect = |number| Client::connect(crew.clone(), number);
