@@ -18,14 +18,6 @@ use crate::read_queue::{Rank, ReadQueue};
 use crate::retire::sparse_bytes;
 use crate::site::Site;
 
-
-fn knob(name: &str) -> usize {
-    thread_local!(static LAST: std::cell::Cell<Option<(std::time::Instant, usize)>> = const { std::cell::Cell::new(None) });
-    if let Some((at, value)) = LAST.get() && at.elapsed().as_secs() < 1 { return value; }
-    let value = std::fs::read_to_string(name).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0);
-    LAST.set(Some((std::time::Instant::now(), value)));
-    value
-}
 #[derive(Default)]
 pub struct Loads {
     queue: ReadQueue,
@@ -100,9 +92,7 @@ impl Loads {
     }
 
     fn start_loads(&mut self, site: &mut Site) {
-        let k = knob("/var/tmp/w/reads");
-        let most = if k > 0 && site.pending.is_eager { k } else { usize::MAX };
-        while self.queue.in_flight < most && let Some(page) = self.queue.start_next(site.now) {
+        while let Some(page) = self.queue.start_next(site.now) {
             site.counters.store_reads += 1;
             site.outbox.storage.push_back(StorageCommand::ReadPage { page });
         }

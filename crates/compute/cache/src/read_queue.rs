@@ -67,7 +67,7 @@ impl Lane {
 }
 
 pub struct ReadQueue {
-    pub in_flight: usize,
+    in_flight: usize,
     foreground: VecDeque<PageId>,
     background: Lane,
     drain: Lane,

@@ -86,7 +86,7 @@ pub struct Pending {
     knows_keepers: bool,
     spans: FxHashMap<TreeId, Vec<(Incarnation, KeyRange)>>,
     /// Its pages may lack any write, until a replay of all has ended. This outlasts an era.
-    pub is_eager: bool,
+    is_eager: bool,
     questions: BTreeMap<u64, Question>,
     questions_so_far: u64,
     /// What it has read in the logs, and has yet to send to a keeper.

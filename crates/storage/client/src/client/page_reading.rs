@@ -18,14 +18,6 @@ const HEDGE_AFTER: Duration = Duration::from_millis(30);
 /// How often stores that could not help are asked again. They may have been repaired.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-
-fn knob(name: &str) -> usize {
-    thread_local!(static LAST: std::cell::Cell<Option<(std::time::Instant, usize)>> = const { std::cell::Cell::new(None) });
-    if let Some((at, value)) = LAST.get() && at.elapsed().as_secs() < 1 { return value; }
-    let value = std::fs::read_to_string(name).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(0);
-    LAST.set(Some((std::time::Instant::now(), value)));
-    value
-}
 pub(super) struct PageReading {
     pub page: PageId,
     copies: [Option<PageCopy>; COPIES],
@@ -112,7 +104,7 @@ impl PageReading {
         let awaited = if has_quorum { self.senders } else { self.asked };
         let is_patient = is_hedged || awaited.iter().all(is_busy);
         let delay = if is_patient { RETRY_INTERVAL } else { HEDGE_AFTER };
-        if self.stuck_since.is_none_or(|since| context.now - since < delay + context.slack + Duration::from_millis(knob("/var/tmp/w/slack") as u64)) {
+        if self.stuck_since.is_none_or(|since| context.now - since < delay + context.slack) {
             return Step::Wait;
         }
         self.stuck_since = Some(context.now);
