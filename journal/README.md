@@ -159,6 +159,8 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [The node is the unit](the-node-is-the-unit.md)
 - [What helped on separate machines, and what did not](separate-machines.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [Where the time goes in release 0.6](where-the-time-goes-in-0.6.md)
+- [Changes of members at the peak](changes-of-members-at-the-peak.md)
 - [Measures that noise can't spoil](measures-against-noise.md)
 - [The first figures from separate machines](first-scaling-figures.md)
 

@@ -53,6 +53,8 @@ id! {
 impl Epoch {
     /// How many high bits of a timestamp hold it.
     pub const BITS: u32 = 20;
+    /// A site that takes over skips so many, since the old one may have gone through more than its archive shows.
+    pub const TAKEOVER_MARGIN: u32 = 64;
 }
 
 impl Incarnation {

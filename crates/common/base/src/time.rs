@@ -14,6 +14,11 @@ impl Moment {
         Moment(nanos)
     }
 
+    /// No earlier than [`Moment::ZERO`].
+    pub fn before(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_sub(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+
     pub const fn as_nanos(self) -> u64 {
         self.0
     }

@@ -102,6 +102,11 @@ impl LeavesAhead {
         }
     }
 
+    /// While the cluster serves no one, no tail can move. Its rows will come all the quicker afterwards.
+    pub fn excuse_pause(&mut self, now: Moment) {
+        self.0.iter_mut().for_each(|tail| (tail.heard, tail.moved) = (now, now));
+    }
+
     pub fn expire(&mut self, now: Moment) {
         self.0.retain(|tail| now - tail.moved < tail.lifetime);
     }

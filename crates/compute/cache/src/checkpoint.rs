@@ -78,8 +78,13 @@ impl Pool {
         let is_hurried = self.checkpoints.is_hurried || site.now < self.checkpoints.hurried_until;
         self.checkpoints.rota.begin_step(site.now, &site.config, is_hurried);
         let (mut written, mut postponed) = (0, Vec::new());
+        let share = site.config.most_writes_after_replay.div_ceil(site.homes.shard_count().max(1));
+        let most_in_flight = match self.checkpoints.has_replayed_pages() {
+            true => share.min(MAX_WRITES_IN_FLIGHT),
+            false => MAX_WRITES_IN_FLIGHT,
+        };
         while written < MAX_WRITES_PER_UPKEEP
-            && self.checkpoints.writes_in_flight.len() < MAX_WRITES_IN_FLIGHT
+            && self.checkpoints.writes_in_flight.len() < most_in_flight
             && self.has_room_for_bytes(site)
             && let batch = self.checkpoints.rota.take_due()
             && !batch.is_empty()

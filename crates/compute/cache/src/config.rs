@@ -17,6 +17,8 @@ pub struct Config {
     pub checkpoint_lag: Duration,
     /// A shard with more dirty pages than this lets them wait up to three times as long (`rota.rs`).
     pub most_punctual_pages: usize,
+    /// How many replayed pages the whole cluster writes at a time. They all fall due together, and the recovery's reads wait behind them.
+    pub most_writes_after_replay: usize,
     /// About how many deltas a stored page collects before an image replaces them.
     pub deltas_per_image: u32,
     /// Writes a second from which a tail that nodes share is split ahead of its rows.
@@ -40,6 +42,7 @@ impl Default for Config {
             max_page_bytes: 2 * tidepool_protocol::MAX_TRANSACTION_BYTES + (1 << 20),
             checkpoint_lag: Duration::from_secs(4),
             most_punctual_pages: 8192,
+            most_writes_after_replay: 8192,
             deltas_per_image: 48,
             busy_tail_writes: 8000,
             rounds_before_waiver: 20,

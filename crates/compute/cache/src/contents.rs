@@ -24,6 +24,8 @@ pub struct Stored {
     pub takes_deltas: bool,
     /// It was loaded into a cache that is evicting, and has not been written since.
     pub comes_and_goes: bool,
+    /// A write that was made since it was loaded is on a quorum, so no dead owner's can come back.
+    pub outranks_ghosts: bool,
 }
 
 /// Changes that no write of the page has taken yet.

@@ -218,8 +218,8 @@ impl PageCache {
                 // Even if the page has the change: a dead owner may have left a higher version
                 // without it on one store, and that must be outranked before the log is trimmed.
                 let is_new = rows.install(&key, timestamp, change);
-                changed_at =
-                    (is_new || !planted!(replay_leaves_page_clean)).then_some(Some(timestamp));
+                let may_have_ghost = !stored.outranks_ghosts && !planted!(replay_leaves_page_clean);
+                changed_at = (is_new || may_have_ghost).then_some(Some(timestamp));
                 unblocked = locks.release(key, (transaction, Locks::All), rows, outbox);
                 outbox.answer(caller, Outcome::Installed);
             }

@@ -56,6 +56,10 @@ impl Checkpoints {
         oldest.min(self.watermark)
     }
 
+    pub fn has_replayed_pages(&self) -> bool {
+        self.marks.contains_key(&Timestamp::ZERO)
+    }
+
     pub fn hold(&mut self, mark: Timestamp) {
         *self.marks.entry(mark).or_default() += 1;
     }

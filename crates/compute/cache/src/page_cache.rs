@@ -252,7 +252,11 @@ impl PageCache {
             self.pool.tidy(&self.site);
             self.tidy_intents();
             self.splits.tails.watch_tails(&self.site, &mut self.pool, &self.router.routes.ahead);
-            self.router.routes.ahead.expire(self.site.now);
+            let is_recovering = self.pool.checkpoints.horizon.is_none();
+            match self.site.is_open && !is_recovering {
+                true => self.router.routes.ahead.expire(self.site.now),
+                false => self.router.routes.ahead.excuse_pause(self.site.now),
+            }
             self.site.owner_hints.shrink();
             self.router.routes.shrink_to(self.site.config.cache_bytes / 4);
         }
@@ -268,6 +272,7 @@ impl PageCache {
             };
         };
         let Writing { mark, split } = owned.writing.take().expect("the page was being written");
+        owned.contents.stored.outranks_ghosts = true;
         let again = match split {
             None => std::mem::take(&mut owned.deferred),
             Some(_) => {

@@ -239,7 +239,10 @@ impl Splits {
                 usage: old.usage.inherited(site.now, pieces.len()),
                 traces: if planted!(early_after_split) { Default::default() } else { old.traces },
                 is_made_in_bulk: pieces.len() >= BULK_PIECES,
-                ..Contents::new(page, Stored::after_image(version))
+                ..Contents::new(
+                    page,
+                    Stored { outranks_ghosts: true, ..Stored::after_image(version) },
+                )
             })
             .collect();
         for (contents, offset) in

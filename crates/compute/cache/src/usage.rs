@@ -72,8 +72,7 @@ impl Usage {
     }
 
     pub fn resume_window(&mut self, age: Duration, now: Moment) {
-        let age = age.as_nanos().try_into().unwrap_or(u64::MAX);
-        self.window_start = Moment::from_nanos(now.as_nanos().saturating_sub(age));
+        self.window_start = now.before(age);
         self.last_write = now;
     }
 

@@ -5,10 +5,13 @@
 //! *stocked* with values that a commit has already taken out of the sequence's row, so that losing
 //! it leaves a gap and repeats nothing.
 //!
-//! Values that were taken out for one dispenser must never reach its successor, which may have
+//! Values that were taken out for one supply must never reach another, which may have
 //! handed out higher ones by then. Nor may they survive a `setval`. So a stock names the
 //! [`Generation`] that asked for it, and any other refuses it. Its sender may also have been interrupted, so
 //! that a later stock overtakes it. So it says how many had come before it was taken out, and is refused if more have since.
+//!
+//! A dispenser lasts for one epoch. It leaves its busy supplies to the next as a [`Legacy`], or all their clients
+//! would find it empty at once, and then insert far beyond the leaves that were made for them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -77,7 +80,7 @@ pub enum SequenceCall {
     /// The same, with a promise to make no other request before the commit, so that the transaction's
     /// followers may draw next. Breaking it may fail with [`crate::EngineError::Cascade`].
     DrawLast(u64),
-    /// Values that no one has seen. They are handed out again if no later ones have been.
+    /// Values that no one has seen. They are handed out again if no later ones have been, so this call must never be repeated.
     GiveBack(Generation, Values),
     /// Values that were taken out of the row after this generation asked for them, and after it had got so many stocks.
     Stock(Generation, u64, Values),
@@ -112,6 +115,19 @@ pub struct Dispenser {
     supplies: BTreeMap<TreeId, Supply>,
 }
 
+/// What is left of a busy sequence's supply at the end of an epoch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Legacy {
+    sequence: TreeId,
+    generation: Generation,
+    stock: Values,
+    stocks: u64,
+    /// The size of the last stock, and how long ago it came.
+    last_stock: (u64, Duration),
+    used: u64,
+    life: Duration,
+}
+
 struct Supply {
     generation: Generation,
     stock: Values,
@@ -132,6 +148,35 @@ struct Supply {
 impl Dispenser {
     pub fn new(epoch: Epoch) -> Dispenser {
         Dispenser { newest: Generation(epoch, 0), supplies: BTreeMap::new() }
+    }
+
+    pub fn bequeath(self, now: Moment) -> Vec<Legacy> {
+        let legacy = |(sequence, supply): (TreeId, Supply)| {
+            let Supply { generation, stock, stocks, used, life, .. } = supply;
+            let (size, age) = supply.last_stock.map(|(size, came)| (size, now - came))?;
+            let last_stock = (size, age);
+            (size > LEAST_STOCK && age < LONGEST_STOCK_LIFE).then_some(Legacy {
+                sequence,
+                generation,
+                stock,
+                stocks,
+                last_stock,
+                used,
+                life,
+            })
+        };
+        self.supplies.into_iter().filter_map(legacy).collect()
+    }
+
+    /// Before it has served any call.
+    pub fn inherit(&mut self, legacies: Vec<Legacy>, now: Moment) {
+        for Legacy { sequence, generation, stock, stocks, last_stock, used, life } in legacies {
+            let last_stock = Some((last_stock.0, now.before(last_stock.1)));
+            let supply =
+                Supply { stock, stocks, last_stock, used, life, ..Supply::new(generation) };
+            let rival = self.supplies.insert(sequence, supply);
+            assert!(rival.is_none(), "a sequence has two supplies");
+        }
     }
 
     pub fn serve(&mut self, sequence: TreeId, call: SequenceCall, now: Moment) -> Dispensed {

@@ -14,7 +14,7 @@ pub mod prepared;
 mod request;
 mod schema;
 
-pub use dispenser::{Dispensed, Dispenser, Draw, Generation, SequenceCall, Values};
+pub use dispenser::{Dispensed, Dispenser, Draw, Generation, Legacy, SequenceCall, Values};
 pub use engine::{Arrivals, Engine, MAX_TRANSACTION_BYTES, Pushdown, SchemaVersion};
 pub use error::{EngineError, STOP_PATIENCE};
 pub use post::{POST_BELL, Post, Roster};

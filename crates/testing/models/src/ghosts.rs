@@ -13,7 +13,7 @@ const QUORUM: usize = 2;
 pub enum Safeguard {
     /// A version's epoch outranks its counter.
     EpochInVersion,
-    /// A replayed change dirties its page even if the page has it.
+    /// A replayed change dirties its page even if the page has it, unless its owner has written the page.
     ReplayDirties,
     /// A cut from an earlier era is written again before it is used.
     RepeatCut,
@@ -47,6 +47,7 @@ struct Image {
 struct Owner {
     page: Image,
     is_dirty: bool,
+    has_written: bool,
     /// With the stores that have acknowledged it.
     writing: Option<(Image, [bool; STORES])>,
 }
@@ -79,6 +80,8 @@ pub enum Action {
     Trim,
     Evict,
     Die,
+    /// It begins an era too, in which the owner keeps its page.
+    AnotherDies,
     /// The sweeps that stores run all the time.
     Compare {
         store: usize,
@@ -140,7 +143,8 @@ impl Ghosts {
         let page =
             asked.clone().map(|store| state.stores[store]).max_by_key(|image| image.version)?;
         asked.for_each(|store| state.store(store, page));
-        state.owner = Some(Owner { page, is_dirty: page.is_cut, writing: None });
+        state.owner =
+            Some(Owner { page, is_dirty: page.is_cut, has_written: false, writing: None });
         if page.is_cut && page.version.0 < state.era && self.has(Safeguard::RepeatCut) {
             self.start_write(state, true)?;
         }
@@ -175,7 +179,9 @@ impl Model for Ghosts {
                 Some(_) => {}
             }
         }
-        actions.extend((state.era + 1 < self.eras).then_some(Action::Die));
+        if state.era + 1 < self.eras {
+            actions.extend([Action::Die, Action::AnotherDies]);
+        }
         let is_clean = state.owner.is_none_or(|owner| !owner.is_dirty && owner.writing.is_none());
         if is_clean {
             actions.push(Action::Evict);
@@ -203,7 +209,8 @@ impl Model for Ghosts {
             Action::Load { missed_store } => self.load(&mut state, missed_store)?,
             Action::Replay(commit) => {
                 state.unreplayed &= !commit;
-                state.install(commit, self.has(Safeguard::ReplayDirties))?;
+                let may_have_ghost = !state.owner?.has_written;
+                state.install(commit, may_have_ghost && self.has(Safeguard::ReplayDirties))?;
             }
             Action::Commit => {
                 let commit = state.committed + 1;
@@ -225,6 +232,7 @@ impl Model for Ghosts {
                 acknowledged[store] = true;
                 let is_done = acknowledged.iter().filter(|&&has| has).count() >= QUORUM;
                 owner.writing = (!is_done).then_some((image, acknowledged));
+                owner.has_written |= is_done;
                 state.store(store, image);
             }
             Action::Trim => state.logged = 0,
@@ -232,6 +240,7 @@ impl Model for Ghosts {
             Action::Die => {
                 (state.era, state.owner, state.unreplayed) = (state.era + 1, None, state.logged)
             }
+            Action::AnotherDies => (state.era, state.unreplayed) = (state.era + 1, state.logged),
             Action::Compare { store, peer } => state.store(store, before.stores[peer]),
         }
         (state != *before).then_some(state)

@@ -367,6 +367,11 @@ fn node_config(random: &mut Random, seed: u64) -> Config {
             } else {
                 CacheConfig::default().most_punctual_pages
             },
+            most_writes_after_replay: if seed % 5 == 2 {
+                64
+            } else {
+                CacheConfig::default().most_writes_after_replay
+            },
             deltas_per_image: random.scaled(1..=48) as u32,
             rounds_before_waiver: if seed % 4 == 3 {
                 CacheConfig::default().rounds_before_waiver

@@ -34,6 +34,7 @@ fn a_rank_meets_a_hold_a_wait_an_epoch_and_a_second_run() {
         "steps_are_taken_ahead",
         "rank_meets_new_epoch",
         "rank_asks_again",
+        "stock_outlives_epoch",
         "second_run_takes_shared_rows",
     ];
     let reaches_the_last = |seed| {

@@ -24,8 +24,6 @@ use crate::survey::Survey;
 use crate::target::{Position, Stage, State, Target, stored_as};
 use crate::{BackupOptions, Error, history, slots, survey};
 
-/// The old site may have gone through more epochs than the series shows.
-const EPOCH_MARGIN: u32 = 64;
 const APPLIER_PATIENCE: Duration = Duration::from_secs(1);
 
 type Changes = Vec<(RowKey, Change)>;
@@ -373,7 +371,7 @@ async fn prepare_to_open(
     if claim.is_forced {
         last = survey::all(archive).await?.iter().map(|it| it.reach().1).fold(last, Ord::max);
     }
-    let spent = Epoch(last.epoch().0 + EPOCH_MARGIN);
+    let spent = Epoch(last.epoch().0 + Epoch::TAKEOVER_MARGIN);
     while target.snapshot().await?.epoch() <= spent {
         target.patience.persist(async || Ok(target.operator.skip_epochs(spent).await?)).await?;
         sleep(POLL / 10).await;

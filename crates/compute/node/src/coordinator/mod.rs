@@ -9,6 +9,7 @@ mod rounds;
 mod sequencer;
 
 use tidepool_base::{Epoch, Incarnation, TransactionId};
+use tidepool_protocol::Legacy;
 
 use crate::coordinator::numbers::Numbers;
 pub use crate::coordinator::numbers::decline_ranked;
@@ -41,6 +42,7 @@ impl Coordinator {
                 shard.send(from, Message::Stamps { last: numbers.issue(commits) })
             }
             Message::Sequence(call) => _ = numbers.serve_sequence(shard, from, call),
+            Message::Legacies(legacies) => numbers.inherit(legacies, shard.now),
             Message::RankedCommit(commit) => numbers.serve_commit(shard, from, commit),
             Message::StepAside { rank } => numbers.step_aside(shard, rank),
             Message::DrawsNoMore { rank } => numbers.end_draws(shard, rank, true),
@@ -65,10 +67,11 @@ impl Coordinator {
         }
     }
 
-    /// For the end of its epoch.
-    pub fn resign(&mut self, shard: &mut Services) {
+    /// For the end of its epoch. Returns what is for the next one's coordinator.
+    pub fn resign(&mut self, shard: &mut Services) -> Vec<Legacy> {
         self.sequencer.decline_all_held(shard);
         self.numbers.decline_all_held(shard);
+        self.numbers.take_legacies(shard.now)
     }
 }
 

@@ -5,8 +5,8 @@
 //! stopped, or has been evicted and has no client with a lease.
 
 use tidepool_base::control::ControlCommand;
-use tidepool_base::{Epoch, Incarnation, Timestamp, TransactionId, TreeId, mark};
-use tidepool_protocol::{Dispensed, Dispenser, Draw, SequenceCall};
+use tidepool_base::{Epoch, Incarnation, Moment, Timestamp, TransactionId, TreeId, mark};
+use tidepool_protocol::{Dispensed, Dispenser, Draw, Legacy, SequenceCall};
 
 use crate::coordinator::draws_in_rank::{DrawsInRank, Turn};
 use crate::coordinator::ranks::Ranks;
@@ -40,6 +40,14 @@ impl Numbers {
             draws_in_rank: draws_in_rank.unwrap_or_default(),
             has_asked_for_next: false,
         }
+    }
+
+    pub fn take_legacies(&mut self, now: Moment) -> Vec<Legacy> {
+        std::mem::replace(&mut self.dispenser, Dispenser::new(self.epoch)).bequeath(now)
+    }
+
+    pub fn inherit(&mut self, legacies: Vec<Legacy>, now: Moment) {
+        self.dispenser.inherit(legacies, now);
     }
 
     /// The newest timestamp.

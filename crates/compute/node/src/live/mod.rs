@@ -198,6 +198,7 @@ impl LiveShard {
             Message::Round(round) => reporter.handle_round(shard, transactions, from, &round),
             Message::WantStamps { .. }
             | Message::Sequence(_)
+            | Message::Legacies(_)
             | Message::RankedCommit(_)
             | Message::Submission(_)
             | Message::Report(_) => {
@@ -226,12 +227,13 @@ impl LiveShard {
         }
         // All that was set off in the old epoch is handled, or sent, as part of it.
         self.settle();
+        let mut legacies = Vec::new();
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.resign(&mut self.services);
+            legacies = coordinator.resign(&mut self.services);
             self.settle();
         }
         let turnover = Turnover::between(&self.services.standing.view, &view);
-        self.recovery.enter(&mut self.services, &mut self.transactions, view);
+        self.recovery.enter(&mut self.services, &mut self.transactions, view, legacies);
         let last = self.coordinator.take().filter(|_| turnover == Turnover::Members);
         self.coordinator = (self.services.standing.coordinator() == Some(me))
             .then(|| Coordinator::new(epoch, last));

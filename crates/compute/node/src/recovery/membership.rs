@@ -17,7 +17,8 @@
 //! and a second replay that turned eager would show them leaves without their pending writes.
 
 use tidepool_base::control::View;
-use tidepool_base::{Incarnation, PageId, Shortcut, Timestamp, planted};
+use tidepool_base::{Epoch, Incarnation, PageId, Shortcut, mark, planted};
+use tidepool_protocol::Legacy;
 
 use crate::recovery::prepared::prefetch_records;
 use crate::recovery::relock::Relock;
@@ -47,19 +48,21 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Closes the shard, and starts the steps for a newer view.
-    pub fn enter(&mut self, shard: &mut Services, transactions: &mut Transactions, view: View) {
+    /// Closes the shard, and starts the steps for a newer view. Only the last coordinator has `legacies`.
+    pub fn enter(
+        &mut self,
+        shard: &mut Services,
+        transactions: &mut Transactions,
+        view: View,
+        legacies: Vec<Legacy>,
+    ) {
         let old = &shard.standing.view;
+        // A site that takes over has had its sequences' rows replaced.
+        let is_takeover = view.epoch.0 - old.epoch.0 >= Epoch::TAKEOVER_MARGIN;
         let turnover = Turnover::between(old, &view);
         let is_new_era = turnover == Turnover::Era;
         let joined: Vec<_> =
             view.shards().filter(|&it| it != shard.me && old.member_with(it).is_none()).collect();
-        let last = if planted!(uninstalled_write_trusted) {
-            Timestamp::MAX
-        } else {
-            shard.progress.watermark
-        };
-        let installed = Timestamp::start_of(old.era)..=last;
         shard.outbox.messages.enter(&view, shard.now);
         shard.cache.enter(&view, is_new_era);
         if !is_new_era {
@@ -75,17 +78,27 @@ impl Recovery {
             self.headway = Headway::None;
         }
         self.progress = Progress::default();
-        self.replay.stop(is_new_era.then_some(installed), shard.progress.saved_through);
+        self.replay.stop(is_new_era);
         if shard.speaks_for_node() && !shard.progress.replay_starts.is_empty() {
             for &newcomer in &joined {
                 shard.send(newcomer, Message::ReplayStarts(shard.progress.replay_starts.clone()));
             }
+        }
+        if let Some(heir) = shard.standing.coordinator()
+            && !legacies.is_empty()
+            && !is_takeover
+        {
+            mark!(stock_outlives_epoch);
+            shard.send(heir, Message::Legacies(legacies));
         }
         shard.contribute(Part::Reached { barrier: Barrier::Entered, headway: self.headway });
 
         if is_new_era {
             if !planted!(only_the_sealer_fences) {
                 fence_former_members(shard);
+            }
+            if planted!(custody_covers_replayed_writes) {
+                shard.log.strays.clear();
             }
             self.relock = Relock::default();
             transactions.enter_era(shard);

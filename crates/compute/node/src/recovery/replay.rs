@@ -13,7 +13,6 @@
 //! That word holds for the writes of earlier eras too, so evictions in a row don't add up. It goes for the records that it forwarded too, so it replays those from copies of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidepool_base::storage::{LogIndex, StorageCommand};
@@ -50,9 +49,7 @@ pub struct Replay {
     entries: VecDeque<Entry>,
     entry: LoggedWrites,
     owners: std::vec::IntoIter<Incarnation>,
-    /// For each era with unsaved commits: those that had been installed in the ordinary way when it ended. Any other was
-    /// installed by a replay, and so anywhere. A custody is as good for all these eras, since its departures outlast them.
-    installed: Vec<RangeInclusive<Timestamp>>,
+    /// Each is as good for the commits of earlier eras, since its departures outlast those.
     custodies: BTreeMap<Incarnation, Custody>,
     installs_in_flight: usize,
     is_running: bool,
@@ -70,17 +67,11 @@ pub struct Replay {
 impl Replay {
     /// Pauses until the new epoch gets as far. What has been installed stays so, unless this is a
     /// new era: a node that rejoins in the middle of a recovery must not set it back.
-    pub fn stop(
-        &mut self,
-        installed_in_ended_era: Option<RangeInclusive<Timestamp>>,
-        saved_through: Timestamp,
-    ) {
+    pub fn stop(&mut self, is_new_era: bool) {
         (self.is_running, self.has_dealt, self.has_announced, self.have_all_dealt) =
             Default::default();
-        if let Some(newest) = installed_in_ended_era {
-            let eras = std::mem::take(&mut self.installed).into_iter().chain([newest]);
+        if is_new_era {
             *self = Replay {
-                installed: eras.filter(|it| !it.is_empty() && *it.end() > saved_through).collect(),
                 sealing: std::mem::take(&mut self.sealing),
                 sealed: std::mem::take(&mut self.sealed),
                 reading: self.reading.map(|_| false),
@@ -94,12 +85,7 @@ impl Replay {
     }
 
     fn is_in_custody(&self, tree: TreeId, write: PendingWrite<'_>, owner: Incarnation) -> bool {
-        let covers = |it: &Custody| it.covers(write.timestamp, tree, write.key);
-        let was_installed = match planted!(custody_covers_replayed_writes) {
-            true => self.installed.last().is_some_and(|it| write.timestamp <= *it.end()),
-            false => self.installed.iter().any(|it| it.contains(&write.timestamp)),
-        };
-        was_installed && self.custodies.get(&owner).is_some_and(covers)
+        self.custodies.get(&owner).is_some_and(|it| it.covers(write.timestamp, tree, write.key))
     }
 
     pub fn is_running(&self) -> bool {

@@ -623,6 +623,9 @@ impl Transaction {
     /// For a commit of an earlier era. The replay will install it, if it isn't installed yet.
     pub fn hand_commit_to_replay(&mut self, shard: &mut Services, mut committing: Committing) {
         if committing.stage >= Stage::Logging {
+            if !planted!(uninstalled_write_trusted) {
+                shard.log.strays.insert(committing.timestamp);
+            }
             self.held.clear();
             self.tables.forget_entered();
         }

@@ -1,7 +1,7 @@
 //! Calls on the coordinator's [`Dispenser`](tidepool_protocol::Dispenser).
 //!
 //! It lasts for one epoch, like the counter of timestamps and by the same argument: a node calls
-//! the new coordinator only once every member has stopped listening to the old one.
+//! the new coordinator only once every member has stopped listening to the old one. That one's legacies have come by then.
 //!
 //! # Drawing early
 //!
@@ -108,6 +108,14 @@ impl EarlyDraw {
 
 impl Transaction {
     pub fn call_dispenser(&mut self, shard: &mut Services, sequence: TreeId, call: SequenceCall) {
+        // It has no answer, and the next epoch must not send it again.
+        if let SequenceCall::GiveBack(generation, values) = call {
+            return give_back(
+                shard,
+                sequence,
+                Dispensed { generation, values, wanted: 0, stocks: 0 },
+            );
+        }
         if let Some(early) = self.early_draw.standing_for(sequence, &call) {
             self.work = Work::Drawing(early.clone());
             return self.use_early_draw(shard);

@@ -28,11 +28,12 @@ struct Early {
 
 impl EarlyStamp {
     pub fn ask(&mut self, shard: &mut Services, tickets: &mut Tickets, ranking: &mut Ranking) {
-        if !Shortcut::EarlyTimestamps.is_on() || !shard.stamps.early_luck.is_worth_asking() {
+        // Its successors go at its first timestamp. If it then needs another, it may have to run again.
+        // This comes first, since every commit must earn credit, or a debt would outlast its cause by far.
+        if ranking.is_active() && !shard.stamps.ranked_credit.allows_another() {
             return;
         }
-        // Its successors go at its first timestamp. If it then needs another, it may have to run again.
-        if ranking.is_active() && !shard.stamps.ranked_credit.allows_another() {
+        if !Shortcut::EarlyTimestamps.is_on() || !shard.stamps.early_luck.is_worth_asking() {
             return;
         }
         let ticket = tickets.take(1);

@@ -8,7 +8,7 @@ use tidepool_btree::Horizon;
 use tidepool_cache::{
     Custody, Location, Message as CacheMessage, OfferId, Ticket, Urgency, Wait, WaiverVotes,
 };
-use tidepool_protocol::{Redefinition, Request, SequenceCall, TableLock};
+use tidepool_protocol::{Legacy, Redefinition, Request, SequenceCall, TableLock};
 
 use crate::coordinator::deadlock::Intention;
 use crate::recovery::starts::ReplayStarts;
@@ -84,6 +84,8 @@ pub enum Message {
     },
     /// Comes before [`Barrier::Listed`], if logs are to be replayed.
     Custody(Box<Custody>),
+    /// From the last coordinator to the new one, before [`Barrier::Entered`].
+    Legacies(Vec<Legacy>),
     /// From a shard that is closed, and has operations waiting for a page which the stores have lost.
     PageLost(PageId),
     /// From a shard that leaves. The answer shows that all its earlier messages have been handled.

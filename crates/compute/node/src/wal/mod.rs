@@ -123,7 +123,7 @@ pub struct Log {
     entries: VecDeque<Entry>,
     /// Copies of this node's records that are durable in the sequencer's log, one to an entry.
     forwarded: VecDeque<Entry>,
-    /// Commits with a write that was not installed where it was locked.
+    /// Commits with a write that was not seen installed where it was locked. That includes those which a recovery has overtaken.
     pub strays: BTreeSet<Timestamp>,
     first_in_memory: LogIndex,
     /// As the stores were last told.

@@ -191,3 +191,25 @@ fn jumps_of_the_ids_start_no_waves() {
     let commits = commits_after_jumps(&[0, 0, 1_000_000, 0, 1_000_000, 0]);
     assert!(commits.iter().all(|&count| count > 27_000), "{commits:?}");
 }
+
+#[test]
+fn leaves_wait_for_their_rows_through_a_long_recovery() {
+    let mut cluster = Cluster::start(1, |config| {
+        (config.cache.page_bytes, config.cache.busy_tail_writes) = (512, 1000);
+    });
+    cluster.spreads_homes = true;
+    cluster.replace(&[], 2..=NODES + 1);
+    rush(&mut cluster, 8000);
+    let retired = |cluster: &mut Cluster| {
+        (1..=NODES).map(|node| cluster.node(node).metrics().cache.leaves_retired).sum::<u64>()
+    };
+    let before = retired(&mut cluster);
+    cluster.deaf.push(1);
+    cluster.start_replacing(&[NODES + 1], []);
+    (0..6).for_each(|_| cluster.rest());
+    cluster.deaf.clear();
+    cluster.rest();
+    assert_eq!(retired(&mut cluster), before);
+    (0..6).for_each(|_| cluster.rest());
+    assert!(retired(&mut cluster) > before);
+}

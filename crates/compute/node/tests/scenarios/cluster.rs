@@ -30,7 +30,7 @@ pub type Answer = Result<Reply, EngineError>;
 pub struct Cluster {
     config: Config,
     nodes: BTreeMap<Incarnation, LiveShard>,
-    view: View,
+    pub view: View,
     /// Whether the nodes get names, from the next view on. Without, the last is home to all pages.
     pub spreads_homes: bool,
     pub now: Moment,

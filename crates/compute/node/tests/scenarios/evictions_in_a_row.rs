@@ -37,6 +37,18 @@ fn a_survivors_word_holds_through_several_evictions() {
 }
 
 #[test]
+fn it_holds_for_a_write_that_the_watermark_has_yet_to_pass() {
+    let mut cluster = start(5);
+    cluster.deaf.push(3);
+    (0..200).for_each(|_| cluster.step());
+    cluster.commit(1, [put(1, 1)]);
+    cluster.rest();
+    assert_eq!(replayed_by_the_first_node(&mut cluster, 3), 0);
+    assert_eq!(replayed_by_the_first_node(&mut cluster, 5), 1);
+    assert_eq!(cluster.scan(1), [0, 1]);
+}
+
+#[test]
 fn what_has_been_replayed_is_soon_saved() {
     let replayed = || {
         let mut cluster = start(5);
@@ -47,6 +59,42 @@ fn what_has_been_replayed_is_soon_saved() {
     assert_eq!(replayed(), [1, 0, 0]);
     let _bug = Planted::new("replayed_page_waits");
     assert_eq!(replayed(), [1, 1, 1]);
+}
+
+#[test]
+fn a_survivors_page_is_not_written_again_for_a_change_that_it_has() {
+    let mut cluster = start(5);
+    cluster.commit(2, [put(1, 1)]);
+    cluster.rest();
+    cluster.page_writes.clear();
+    cluster.replace(&[2], []);
+    cluster.rest();
+    assert_eq!(cluster.count(|it| it.replayed_writes), 1);
+    assert_eq!(cluster.page_writes, []);
+    cluster.replace(&[5], []);
+    assert_eq!(cluster.scan(1), [0, 1]);
+}
+
+#[test]
+fn replayed_pages_are_written_a_few_at_a_time() {
+    let mut cluster = Cluster::start(3, |it| {
+        (it.cache.page_bytes, it.cache.checkpoint_lag) = (256, Duration::from_secs(5));
+        it.cache.most_writes_after_replay = 2;
+    });
+    for start in (0..4000).step_by(100) {
+        cluster.commit(3, (start..start + 100).map(|number| put(number, 0)));
+    }
+    (0..12).for_each(|_| cluster.rest());
+    cluster.commit(3, (0..4000).step_by(20).map(|number| put(number, 1)));
+    cluster.rest();
+    cluster.page_writes.clear();
+    cluster.start_replacing(&[3], []);
+    let bursts = [(); 2000].map(|()| {
+        cluster.step();
+        cluster.page_writes.drain(..).count()
+    });
+    let (all, most) = (bursts.iter().sum::<usize>(), bursts.into_iter().max());
+    assert!(all > 100 && most <= Some(32), "{all} writes, and {most:?} at once");
 }
 
 /// The page leaves node 4 clean, between the write's lock and its install. So that node lists no departure.

@@ -38,6 +38,7 @@ mod retirement;
 mod shelves;
 mod slow_logs;
 mod split;
+mod stocks;
 mod survivors;
 mod table_locks;
 mod unreadable_pages;

@@ -258,3 +258,35 @@ fn a_row_that_many_share_counts_as_crowded() {
     };
     assert_eq!((0..20).find(is_crowded_after), Some(8));
 }
+
+#[test]
+fn early_timestamps_return_once_the_lost_ranks_are_paid_for() {
+    const LOST: usize = 40;
+    let cluster = &mut at_rest();
+    let stocker = cluster.begin(1);
+    let generation = call(cluster, stocker, SequenceCall::Peek).generation;
+    let stock = Values { next: 33, step: 1, count: 10_000 };
+    call(cluster, stocker, SequenceCall::Stock(generation, 1, stock));
+    let commit_on = |cluster: &mut Cluster, payment: (TransactionId, u32)| {
+        start_commit(cluster, payment);
+        let answer = cluster.answer(payment.0);
+        cluster.end(payment.0);
+        answer
+    };
+    let slow = [2; LOST].map(|node| draw(cluster, node));
+    let quick = draw(cluster, 3);
+    assert_eq!(commit_on(cluster, quick), Ok(Reply::Committed));
+    slow.into_iter().for_each(|payment| start_commit(cluster, payment));
+    assert!(slow.iter().all(|it| cluster.answer(it.0) == Err(EngineError::Cascade)));
+    slow.into_iter().for_each(|payment| cluster.end(payment.0));
+
+    let [in_debt, afterwards] = [16 * LOST, 100].map(|commits| {
+        let before = cluster.count(|it| it.early_commits);
+        for _ in 0..commits {
+            let payment = draw(cluster, 2);
+            assert_eq!(commit_on(cluster, payment), Ok(Reply::Committed));
+        }
+        cluster.count(|it| it.early_commits) - before
+    });
+    assert!(in_debt < 100 && afterwards > 90, "{in_debt} early commits, and then {afterwards}");
+}

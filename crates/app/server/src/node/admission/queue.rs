@@ -164,6 +164,8 @@ pub(super) struct Queue {
     last_lane: usize,
     waiting: usize,
     all: Window,
+    /// With those that the window has stopped counting.
+    inside: u32,
     suspects: Window,
     /// They are counted apart, so that the others never fill their headroom.
     modest_suspects: Window,
@@ -197,6 +199,7 @@ impl Default for Queue {
             last_lane: 0,
             waiting: 0,
             all: Window::new(BURST),
+            inside: 0,
             suspects: Window::new(f64::INFINITY),
             modest_suspects: Window::new(f64::INFINITY),
             reviews_since_jam: u32::MAX,
@@ -278,6 +281,7 @@ impl Queue {
             }
             State::Inside { place, as_suspect } => {
                 self.all.leave(place);
+                self.inside -= 1;
                 as_suspect
                     .into_iter()
                     .for_each(|(appetite, place)| self.suspects_with(appetite).leave(place));
@@ -353,6 +357,7 @@ impl Queue {
         let as_suspect =
             lane.is_suspect.then(|| (lane.appetite, self.suspects_with(lane.appetite).enter()));
         client.state.set(State::Inside { place: self.all.enter(), as_suspect });
+        self.inside += 1;
         self.begun_since_review += 1;
     }
 
@@ -385,9 +390,11 @@ impl Queue {
         // The limit moves by a share of the thread's own queue. Transactions that wait for others take none of its
         // time, so to hold those back would only cut its rate, and steps that grew with them would make it swing.
         let excess = running.min(HELD_UP_FOR_A_STEP * self.waiting_steps - enough);
+        // While the cluster stands still, the window empties though no transaction ends. They will need their room again.
+        let in_use = limit.min(self.inside.into());
         self.all.limit = enough.max(match strain {
-            Strain::Saturated => limit.min(running) - 0.05 * excess,
-            _ if self.has_room() => (limit + 1.0).min(BURST.max(2.0 * running)),
+            Strain::Saturated => in_use - 0.05 * excess,
+            _ if self.has_room() => (limit + 1.0).min(BURST.max(2.0 * running)).max(in_use),
             Strain::Busy => limit + 0.03 * limit.min(enough) + 0.5,
             Strain::Light => limit * 1.5,
         });

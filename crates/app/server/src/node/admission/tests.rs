@@ -112,6 +112,21 @@ fn a_thread_that_waits_for_its_core_lets_in_as_many_more() {
 }
 
 #[test]
+fn a_pause_of_the_cluster_leaves_the_limit_as_it_was() {
+    let mut thread = Thread::default();
+    let crowd = thread.crowd(250);
+    for _ in 0..20 {
+        (0..10).for_each(|_| thread.tick(Strain::Light, false));
+        thread.turn_over(&crowd);
+    }
+    (0..200).for_each(|_| thread.tick(Strain::Light, false));
+    // All their answers come at once.
+    thread.tick(Strain::Saturated, false);
+    thread.turn_over(&crowd);
+    assert_eq!(thread.queue.waiting(), 0);
+}
+
+#[test]
 fn transactions_that_never_end_keep_no_one_out() {
     for (strain, is_jammed, most_ticks) in [
         (Strain::Light, false, 8),
