@@ -44,6 +44,17 @@ The same runs, one change at a time. The usual spelling had 540 to 640 in them.
 One without does so only if the row's owner says that it is among ranks, so cached ids and uuids keep their batches of timestamps. The model `mixed_claims` checks the comparisons.
 We first meant to turn such a claim away, and rank its second run. But those would be ranks too, and would turn the next away for ever.
 
+**Chains on two hot rows.** Beside regular readers all follow a chain on both, and a follower got to the second row before its predecessor. It named its predecessors only as its request began, which was too early.
+And a row set overtakers aside only in a crowd of eight, which the cascades never let it reach. We expected a lower limit to cost a ledger whose fee row the predecessor seldom comes to, and found nothing above the noise.
+These are the last four seconds' medians with 60 clients at 10 ms, one run each.
+
+| Crowd | A fifth read one of the two rows | All do | `journal-hot` | `journal` |
+|---|---|---|---|---|
+| 8, with the early names | 19 | 94 | not run | not run |
+| 8 | 430 | 20 | 628 | 796 |
+| **2** | 879 | 483 | 614 | 764 |
+| 1 | 576 | 696 | 613 | 809 |
+
 **Modes lapse by time.** A row sends sharers to its chain until six rounds after its last reader, and a shard believes that for 32 round trips. We did not time that apart from the dry run.
 
 **Deleted:** the habit's trust and its costs, and `drawn_keys`.
@@ -56,8 +67,6 @@ We first meant to turn such a claim away, and rank its second run. But those wou
 
 ## What is left
 
-- **Two hot rows beside regular readers of one.** All then follow a chain on both, and a follower gets to the second row before its predecessor. With 60 clients at 10 ms and a fifth of them reading, that gave 16 to 31 a second.
-  A follower named its predecessors only when its request began, which was too early for the second row. With that mended it starts at 600, and still falls to 30 to 100, since a row sets overtakers aside only in a crowd of eight.
-  Doing so always gave 550 to 740. We left that out: where the predecessor seldom comes, as at a fee's row, each follower would wait some trips in vain with the hot row in hand. That cost is reasoned, and not measured.
+- **Two hot rows beside a few regular readers of one.** With 60 clients at 10 ms and 2% of them reading, the rate swings between 100 and 600 a second, where one hot row gives 800. We have not traced that.
 - **A chain with two ids for each transfer** passes one in a round trip, since only the last draw lets the follower go.
 - **A cold sequence** runs out of stock several times in its first seconds. If it is not the first that a transfer draws from, that costs a run and an id each time.

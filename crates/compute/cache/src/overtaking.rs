@@ -15,8 +15,9 @@ use tidepool_protocol::Premise;
 use crate::message::{Action, Operation, Want};
 use crate::row_locks::RowLocks;
 
-/// On a row with fewer writers, a cascade costs less than the waits that would prevent it.
-const CROWD: usize = 8;
+/// On a row with fewer writers, a cascade costs less than the waits that would prevent it. With a higher limit, cascades
+/// keep a second hot row below it (journal/courses.md).
+const CROWD: usize = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Overtaker {
