@@ -525,6 +525,8 @@ pub struct Want {
     pub most_bytes: Option<u32>,
     /// Its transaction has gone on ahead of the lock, and is to be sent back from a long wait (`stalls.rs`).
     pub is_ahead: bool,
+    /// See [`tidepool_protocol::Proviso::is_guess`].
+    pub is_guess: bool,
     /// An increment that would take an ordinary lock if it were refused: see [`Outcome::RefusedInPlace`].
     pub keeps_place: bool,
 }
@@ -560,6 +562,7 @@ impl Want {
             outwaits_ended: false,
             most_bytes: None,
             is_ahead: false,
+            is_guess: false,
             keeps_place: false,
         }
     }

@@ -7,7 +7,7 @@
 //! **Invariant.** No one is told that such a transaction waits, unless it is one of a crowd.
 //!
 //! Only a row that *stands still* sends anyone back, and never a crowd. Second runs take their rows one at a time, and must not
-//! make the queue that sends back the next.
+//! make the queue that sends back the next. One that has only guessed its row leaves a crowd too, and its second run follows a chain.
 
 use tidepool_base::mark;
 
@@ -23,7 +23,8 @@ impl RowLocks {
         self.still_reports += 1;
         let (is_crowd, still_reports) = (self.waiters.len() >= LEAST_CROWD, self.still_reports);
         self.for_each_waiter(|waiter| {
-            waiter.want_mut().is_ahead &= !is_crowd;
+            let want = waiter.want_mut();
+            want.is_ahead &= !is_crowd || want.is_guess;
             if waiter.want().is_ahead && still_reports.min(waiter.age + 1) >= patience {
                 mark!(waiter_is_sent_back);
                 outbox.answer(waiter.operation.caller(), Outcome::Stalled);

@@ -1,6 +1,7 @@
 //! The requests of a transaction, and their replies.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidepool_base::{
@@ -267,6 +268,10 @@ pub struct Proviso {
     /// The transaction has gone on ahead of these locks. The request fails with [`crate::EngineError::WouldWait`]
     /// rather than wait long for a row that stands still, unless a crowd waits there.
     pub is_ahead: bool,
+    /// No statement may ever ask for some of them, so it fails that way in a crowd too.
+    pub is_guess: bool,
+    /// And after it has queued for this long, however the rows move.
+    pub longest_wait: Option<Duration>,
     /// Its statement may not match the last row once another has written that. In a long queue it is then turned away.
     pub is_conditional: bool,
 }
@@ -522,7 +527,7 @@ pub enum TableLockMode {
 }
 
 /// Who has waited so long for a lock would notice the loss of their place in the queue.
-pub const LONG_WAIT: std::time::Duration = std::time::Duration::from_millis(20);
+pub const LONG_WAIT: Duration = std::time::Duration::from_millis(20);
 
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
@@ -543,6 +548,8 @@ pub struct Commit {
     pub never_waits: bool,
     /// See [`Proviso::is_ahead`].
     pub is_ahead: bool,
+    /// See [`Proviso::longest_wait`].
+    pub longest_wait: Option<Duration>,
     /// Whether the rows that it holds may go to [`Premise::Successor`]s before it is durable.
     pub may_pass_on: bool,
     /// It is refused unless this still holds when all its claims are granted. After a [`LONG_WAIT`] in a queue it fails
@@ -580,7 +587,7 @@ pub struct Cost {
     pub store_reads: u64,
     /// How often it had to wait for an answer before it could go on, and for how long in all.
     pub round_trips: u64,
-    pub waited: std::time::Duration,
+    pub waited: Duration,
     /// The locks on rows that are in demand, or that came with a provisional row.
     pub contended_locks: u64,
     /// How often it has been among the waiters for a row.

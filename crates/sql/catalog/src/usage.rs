@@ -1,12 +1,14 @@
 //! How much each table and index has been used since the process started, for `pg_stat_all_tables` and its kin.
 //!
-//! Each thread counts by itself, and only a reader of the counts ever competes for its lock. Attempts that fail or run again count too.
+//! Each thread counts by itself, and only a reader of the counts ever competes for its lock. Attempts that fail or run again count too,
+//! but for the writes of dry runs.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tidepool_txn::Transaction;
 
 use crate::{Event, ObjectId, Table};
 
@@ -71,8 +73,8 @@ fn count(id: ObjectId, change: impl FnOnce(&mut RelationUsage)) {
 }
 
 #[inline]
-pub fn count_write(table: &Table, event: Event) {
-    if !table.is_temporary() {
+pub fn count_write(transaction: &Transaction, table: &Table, event: Event) {
+    if !table.is_temporary() && transaction.counts_write() {
         count(table.id, |it| match event {
             Event::Insert => it.inserted += 1,
             Event::Delete => it.deleted += 1,

@@ -90,6 +90,10 @@ impl Session {
         if self.can_rerun() && self.attempt.should_resume(statement) {
             self.transaction().speculate();
         }
+        self.settings
+            .statement_timeout
+            .into_iter()
+            .for_each(|it| self.transaction().heed_timeout(it));
         self.pass_on_lookahead(statement);
         Ok(self.transaction().breathe().await?)
     }

@@ -246,3 +246,53 @@ fn one_that_is_seen_to_wait_for_a_later_row_holds_its_account() {
     assert_eq!(ids, ["1", "2"]);
     assert!(cluster.metric("tidepool_ranked_draws_total") > 0.0);
 }
+
+/// A payment picks a slot by its id, which a dry run makes up. That slot is held, and has a crowd.
+#[test]
+fn a_made_up_id_leads_to_no_wait_no_record_and_no_count() {
+    let cluster = bank("");
+    let [mut payer, mut holder, mut watcher] = clients(&cluster);
+    run(&mut payer, "CREATE TABLE slots (id int PRIMARY KEY, n int); INSERT INTO slots SELECT generate_series(0, 9), 0;
+        CREATE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$ DECLARE entry bigint; BEGIN
+            UPDATE accounts SET n = n + 1 WHERE id = 1;
+            INSERT INTO entries (account) VALUES (1) RETURNING id INTO entry;
+            UPDATE slots SET n = n + 1 WHERE id = (entry % 10)::int;
+            IF entry < 100 THEN INSERT INTO legs DEFAULT VALUES; END IF;
+            INSERT INTO notes (entry) VALUES (entry);
+        END $$; SELECT setval('entries_id_seq', 1003), nextval('entries_id_seq'), nextval('notes_id_seq')");
+    run(&mut holder, "BEGIN; SELECT FROM slots WHERE id = 1 FOR UPDATE");
+    let mut crowd = Vec::from_iter((0..7).flat_map(|_| clients(&cluster)));
+    crowd.iter_mut().for_each(|it| _ = it.query("UPDATE slots SET n = n + 1 WHERE id = 1").send());
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    eventually("they wait", || value(&mut watcher, waiting) == "21");
+
+    run(&mut payer, "SET pgaudit.log = write");
+    run(&mut payer, "SELECT book()");
+    run(&mut holder, "LOCK TABLE legs");
+    run(&mut payer, "SELECT book() WHERE true");
+    run(&mut holder, "COMMIT");
+    assert_eq!(
+        value(&mut payer, "SELECT string_agg(entry::text, ' ' ORDER BY id) FROM notes"),
+        "1005 1006"
+    );
+    let counts = "SELECT string_agg(n_tup_ins::text, ' ' ORDER BY relname) FROM pg_stat_user_tables
+        WHERE relname IN ('entries', 'legs', 'notes')";
+    assert_eq!(value(&mut payer, counts), "2 0 2");
+    let log = std::fs::read_to_string(cluster.process("node0").log).unwrap();
+    assert!(log.contains("INSERT INTO notes") && !log.contains("INSERT INTO legs"), "{log}");
+}
+
+#[test]
+fn a_wait_in_a_crowd_times_out_at_its_own_statement() {
+    let cluster = bank("");
+    let [mut payer, mut holder, mut watcher] = clients(&cluster);
+    run(&mut holder, "BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE");
+    let add = "UPDATE accounts SET n = n + 1 WHERE id = 1";
+    let mut crowd = Vec::from_iter((0..7).flat_map(|_| clients(&cluster)));
+    crowd.iter_mut().for_each(|it| _ = it.query(add).send());
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    eventually("they wait", || value(&mut watcher, waiting) == "21");
+    run(&mut payer, "SET statement_timeout = '3s'");
+    let answer = payer.extended("SELECT 1").extended(add).extended("SELECT 2").sync().lines();
+    assert_eq!(answer, ["(1)", "SELECT 1", "ERROR 57014"]);
+}

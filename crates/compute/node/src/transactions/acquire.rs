@@ -437,7 +437,9 @@ impl Acquisition {
                 && matches!(want.premise, Premise::Allows { .. })
                 && asker.may_keep_place();
             // A chain is a crowd too.
-            want.is_ahead = asker.proviso.is_ahead && !asker.chains.is_involved();
+            want.is_guess = asker.proviso.is_guess;
+            want.is_ahead =
+                asker.proviso.is_ahead && (want.is_guess || !asker.chains.is_involved());
             if asker.role.is_batch() && !want.is_blind() {
                 want.writer = asker.role.writer();
             }
@@ -555,6 +557,16 @@ impl Transaction {
         is_locking
             && self.proviso.is_ahead
             && self.asked_at.is_some_and(|since| shard.now - since < limit)
+    }
+
+    /// See [`tidepool_protocol::Proviso::longest_wait`].
+    pub fn has_queued_for_too_long(&self, now: Moment) -> bool {
+        let (Some(limit), Work::Acquiring(acquisition)) = (self.proviso.longest_wait, &self.work)
+        else {
+            return false;
+        };
+        acquisition.awaited_row().is_some()
+            && acquisition.queued_since.is_some_and(|it| now - it > limit)
     }
 
     pub fn date_awaited_row(&mut self, ticket: Ticket, changed: Timestamp) {

@@ -8,7 +8,7 @@ use tidepool_base::{Incarnation, Moment, Timestamp, TransactionId, TreeId, mark,
 use tidepool_btree::Horizon;
 use tidepool_cache::{Probe, Sight, Ticket, Wait};
 use tidepool_protocol::{
-    Dispensed, EngineError, Proviso, Reply, Request, RowKey, SchemaVersion, TableLock,
+    Commit, Dispensed, EngineError, Proviso, Reply, Request, RowKey, SchemaVersion, TableLock,
 };
 
 use crate::services::{LAST_RESERVED_NUMBER, Services};
@@ -151,7 +151,9 @@ impl Transactions {
             lender.extent()
         });
         let proviso = match &request {
-            Request::Commit(commit) => Proviso { is_ahead: commit.is_ahead, ..Proviso::default() },
+            &Request::Commit(Commit { is_ahead, longest_wait, .. }) => {
+                Proviso { is_ahead, longest_wait, ..Proviso::default() }
+            }
             Request::AcquireWith(_, proviso) => *proviso,
             _ => Proviso::default(),
         };
@@ -544,6 +546,10 @@ impl Transactions {
                 shard.metrics.stalled_offers += 1;
                 transaction.chains.withdraw_all(shard, &mut transaction.tickets);
             },
+        );
+        self.with_each(
+            |it| it.has_queued_for_too_long(now),
+            |it| it.interrupt(shard, EngineError::WouldWait),
         );
         self.with_each(
             |it| it.is_kept_waiting_out_of_order(now, lock_patience),

@@ -249,6 +249,7 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         most_bytes,
         is_ahead,
         keeps_place,
+        is_guess,
     } = want;
     let usual = Want::new(mode, Premise::Any);
     let (line, rest) =
@@ -259,7 +260,7 @@ fn put_want(want: &Want, bytes: &mut Vec<u8>) {
         bytes,
         [mode as u8],
         pack([is_brief, is_claim, is_ranked, could_rank, is_bulk, outwaits_ended, is_ahead]),
-        pack([has_line, has_rest, may_mix, keeps_place]),
+        pack([has_line, has_rest, may_mix, keeps_place, is_guess]),
     );
     if has_line {
         put_rare(&line, bytes);
@@ -447,7 +448,7 @@ impl<'a> Reader<'a> {
         let mode = *LockMode::ALL.get(usize::from(head.byte()?))?;
         let [is_brief, is_claim, is_ranked, could_rank, is_bulk, outwaits_ended, is_ahead] =
             head.flags()?;
-        let [has_line, has_rest, may_mix, keeps_place] = head.flags()?;
+        let [has_line, has_rest, may_mix, keeps_place, is_guess] = head.flags()?;
         let usual = Want::new(mode, Premise::Any);
         let (state, awaits, turn, interest) = match has_line {
             true => self.rare()?,
@@ -477,6 +478,7 @@ impl<'a> Reader<'a> {
             most_bytes,
             is_ahead,
             keeps_place,
+            is_guess,
         })
     }
 

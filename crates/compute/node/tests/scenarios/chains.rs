@@ -2,7 +2,7 @@
 
 use tidepool_base::{Edit, Increment, TransactionId, TreeId};
 use tidepool_protocol::{
-    Commit, EngineError, LockMode, Premise, Reply, Request, SequenceCall, Values, Write,
+    Commit, EngineError, KeyLock, LockMode, Premise, Reply, Request, SequenceCall, Values, Write,
 };
 
 use crate::cluster::{Answer, Cluster, key, put, value_of};
@@ -12,6 +12,13 @@ const BANK: u32 = 2;
 /// Stands for an index entry.
 const ENTRY: u32 = 9;
 const SEQUENCE: TreeId = TreeId(77);
+
+/// The lock on an account, with the forecast that it will add 1.
+fn forecast_for(account: u32) -> KeyLock {
+    let edits = [Edit::Add { column: 0, amount: 1.into() }].into();
+    let forecast = Some(Increment { edits, guards: Vec::new() }.into());
+    (key(account), LockMode::NoKeyUpdate, Premise::successor(forecast, false))
+}
 
 /// A transaction, and the values that it has been given.
 struct Payment {
@@ -28,12 +35,8 @@ impl Payment {
         Payment { id: cluster.begin(node), read: Vec::new() }
     }
 
-    /// Asks for an account, with the forecast that it will add 1.
     fn ask(&self, cluster: &mut Cluster, account: u32) {
-        let edits = [Edit::Add { column: 0, amount: 1.into() }].into();
-        let forecast = Some(Increment { edits, guards: Vec::new() }.into());
-        let need = (key(account), LockMode::NoKeyUpdate, Premise::successor(forecast, false));
-        cluster.submit(self.id, Request::Acquire(vec![need]));
+        cluster.submit(self.id, Request::Acquire(vec![forecast_for(account)]));
     }
 
     fn hear(&mut self, cluster: &mut Cluster, account: u32) -> i64 {
@@ -140,6 +143,20 @@ fn a_follower_stays_behind_its_predecessor_on_a_crowded_row() {
     for payment in crowd.into_iter().chain([first, second]) {
         assert_eq!(payment.commit(&mut cluster), Ok(Reply::Committed));
     }
+}
+
+#[test]
+fn a_follower_that_asks_for_two_rows_at_once_does_not_pass_its_predecessor_on_the_second() {
+    let mut cluster = hot_accounts();
+    let mut others = [(); 2].map(|()| Payment::begin(&mut cluster));
+    others.iter_mut().for_each(|payment| _ = payment.take(&mut cluster, BANK));
+    let [mut first, second] = [(); 2].map(|()| Payment::begin(&mut cluster));
+    assert_eq!(first.take(&mut cluster, CUSTOMER), 0);
+
+    cluster.submit(second.id, Request::Acquire([CUSTOMER, BANK].map(forecast_for).into()));
+    (0..10).for_each(|_| cluster.step());
+    assert_eq!(first.take(&mut cluster, BANK), 2);
+    assert!(matches!(cluster.answer(second.id), Ok(Reply::Locked(_))));
 }
 
 /// The bank's account has had a queue, so its writers pass it on. Node 1 has used its page last.

@@ -109,6 +109,7 @@ pub(super) struct Lesson {
     is_detour: bool,
     runs: u8,
     is_new: bool,
+    counted_writes: u64,
 }
 
 /// From a dry or ranked draw until the commit.
@@ -118,6 +119,8 @@ pub(super) struct Watch {
     /// So far.
     course: Course,
     needs_steps: bool,
+    /// It has assumed rows that no statement has named yet.
+    pub has_steps_to_reserve: bool,
     has_drawn_before: bool,
     /// The increments that it has made ahead of their statements, the next one last. Each has what was added to its row before.
     ahead: Vec<(Step, Edits)>,
@@ -311,6 +314,7 @@ impl Transaction {
                 is_first_run,
                 course: Course { starts_early: is_early, ..Course::default() },
                 needs_steps: false,
+                has_steps_to_reserve: false,
                 has_drawn_before,
                 ahead: Vec::new(),
             }));
@@ -336,7 +340,8 @@ impl Transaction {
         }
         ahead.reverse();
         let state = &mut *self.state();
-        state.attempt.rank_notes.watch = watch.map(|it| Box::new(Watch { ahead, ..*it }));
+        state.attempt.rank_notes.watch =
+            watch.map(|it| Box::new(Watch { ahead, has_steps_to_reserve: true, ..*it }));
         state.attempt.premises.ranking = Ranking::None;
         are_assumed && state.is_fit_to_rank(&*self.0.engine)
     }
@@ -346,8 +351,33 @@ impl Transaction {
         let state = &mut *self.state();
         (state.attempt.rank_notes.watch, state.attempt.premises.ranking) = (None, Ranking::Dry);
         let gate = state.attempt.gate.as_ref().expect("it can rerun");
-        gate.lesson.replace(Lesson { course: None, is_detour: false, runs: 1, is_new: true });
+        gate.lesson.replace_with(|it| Lesson {
+            runs: 1,
+            is_new: true,
+            counted_writes: it.counted_writes,
+            ..Lesson::default()
+        });
         *state.failure.get_or_insert(EngineError::Rerun)
+    }
+
+    /// Whether it is a dry run by now. Nothing that it does from here on is to be recorded.
+    #[inline]
+    pub fn is_dry(&self) -> bool {
+        self.state().attempt.premises.ranking == Ranking::Dry
+    }
+
+    /// For each row that it writes. Says whether statistics are to count it, which they have if it came before an earlier dry run.
+    #[inline]
+    pub fn counts_write(&self) -> bool {
+        let attempt = &mut self.state().attempt;
+        if attempt.premises.ranking == Ranking::Dry {
+            return false;
+        }
+        attempt.rank_notes.writes += 1;
+        attempt
+            .gate
+            .as_ref()
+            .is_none_or(|it| it.lesson.borrow().counted_writes < attempt.rank_notes.writes)
     }
 
     /// For a run that has failed: whether the next knows more of its course, and so may assume too.
@@ -358,7 +388,11 @@ impl Transaction {
             (Ranking::Dry, _) => state.teach_next_run(false),
             _ => {}
         }
-        let gate = state.attempt.gate.as_ref();
-        gate.is_some_and(|it| std::mem::take(&mut it.lesson.borrow_mut().is_new))
+        let Some(gate) = &state.attempt.gate else { return false };
+        let lesson = &mut *gate.lesson.borrow_mut();
+        if lesson.is_new {
+            lesson.counted_writes = lesson.counted_writes.max(state.attempt.rank_notes.writes);
+        }
+        std::mem::take(&mut lesson.is_new)
     }
 }

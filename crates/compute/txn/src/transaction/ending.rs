@@ -129,7 +129,7 @@ impl Transaction {
             return Ok(None);
         }
         state.buffer.check_size()?;
-        let is_ahead = state.attempt.is_far_ahead();
+        let (is_ahead, longest_wait) = (state.attempt.is_far_ahead(), state.attempt.longest_wait());
         // Only the engine can tell whether locks have lasted through to the end.
         let holds_locks = state.buffer.slots().iter().any(|slot| slot.mode.is_some());
         let may_stay = state.attempt.midway.is_some() || state.attempt.waits.has_assumed();
@@ -173,6 +173,7 @@ impl Transaction {
             is_tentative,
             never_waits: is_tentative && state.attempt.waits.has_assumed(),
             is_ahead,
+            longest_wait,
             may_pass_on,
             schema,
             redefinition: std::mem::take(&mut state.redefinition),

@@ -39,6 +39,8 @@ pub(super) struct RankNotes {
     pub watch: Option<Box<Watch>>,
     /// See [`tidepool_protocol::Proviso::could_rank`].
     pub could_rank: bool,
+    /// See [`Transaction::counts_write`].
+    pub writes: u64,
     pub has_shared: bool,
     /// It has locks of which no slot knows (`second_guess.rs`), so no second run may inherit any.
     pub has_locked_findings: bool,
@@ -147,6 +149,7 @@ impl Transaction {
         all.push((first.sequence, dispensed));
         let attempt = &mut self.state().attempt;
         attempt.premises.ranking = Ranking::Drawn;
+        attempt.rank_notes.watch.iter_mut().for_each(|it| it.has_steps_to_reserve = false);
         attempt.draws.keep_ahead(all);
         Ok(None)
     }

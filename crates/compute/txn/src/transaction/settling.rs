@@ -129,6 +129,9 @@ impl Transaction {
                 return Err(EngineError::WouldWait);
             }
             Ok(reply) => unreachable!("{reply:?} to locks"),
+            Err(EngineError::WouldWait) if self.state().attempt.has_stepped_ahead() => {
+                return Err(EngineError::WouldWait);
+            }
             Err(EngineError::WouldWait) => {
                 let keys = self.state().buffer.slots().len();
                 return Err(self.send_back(keys));

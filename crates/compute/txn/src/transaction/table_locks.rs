@@ -73,6 +73,10 @@ impl Transaction {
         if self.usable_state()?.table_locks.include(table_lock, mode) {
             return Ok(self.0.engine.schema_version());
         }
+        // A made-up value may have led it there.
+        if self.is_dry() {
+            return Err(self.fail(EngineError::Rerun));
+        }
         if wait && let Some(version) = Box::pin(self.prepare_to_wait_for(table_lock)).await? {
             return Ok(version);
         }

@@ -30,6 +30,8 @@ use crate::{
     SchemaVersion, WaitPolicy,
 };
 
+const WAITS_PER_TIMEOUT: u32 = 8;
+
 #[derive(Default)]
 pub(super) struct Waits {
     /// Since the rerun point.
@@ -51,6 +53,9 @@ pub(super) struct Waits {
     premises_from: Option<Step>,
     /// [`crate::Cost::queued_locks`] after the last request for locks.
     queued_locks: u64,
+    /// That of its statements, and whether a premise has outlasted the one that made it.
+    timeout: Option<Duration>,
+    outlasts_timeout: bool,
     /// Of the request that is under way.
     joins_crowd: bool,
     is_conditional: bool,
@@ -184,6 +189,17 @@ impl Attempt {
             && !self.inheritance.is_heir()
     }
 
+    pub(super) fn has_stepped_ahead(&self) -> bool {
+        self.rank_notes.watch.as_ref().is_some_and(|it| it.has_steps_to_reserve)
+    }
+
+    /// See [`Proviso::longest_wait`].
+    pub(super) fn longest_wait(&self) -> Option<Duration> {
+        let is_foreign = self.waits.outlasts_timeout || self.has_stepped_ahead();
+        let timeout = self.waits.timeout.filter(|_| is_foreign && self.premises.has_rows())?;
+        Some(timeout / WAITS_PER_TIMEOUT)
+    }
+
     /// A second run would not keep the place that it got by waiting for those.
     pub(super) fn must_only_try_premises(&self) -> bool {
         self.waits.has_assumed() && self.premises.has_rows()
@@ -220,9 +236,15 @@ impl Transaction {
         self.state().attempt.waits.has_assumed() && self.is_unverified()
     }
 
-    /// Has it sent back from a long wait for what it has assumed, even if that is all it has done.
+    /// For a statement that has this timeout. Only a little of it goes on a wait that may be another statement's, or no one's.
+    pub fn heed_timeout(&self, timeout: Duration) {
+        self.state().attempt.waits.timeout = Some(timeout);
+    }
+
+    /// For one that ends unverified. The attempt is then sent back from a long wait, even if it has assumed just one row.
     pub fn avoid_late_waits(&self) {
-        self.state().attempt.waits.has_asked = true;
+        let waits = &mut self.state().attempt.waits;
+        (waits.has_asked, waits.outlasts_timeout) = (true, true);
     }
 
     /// Call this when one of the client's statements has ended.
@@ -277,8 +299,17 @@ impl Transaction {
             let is_ahead = attempt.is_far_ahead() || is_among_others && attempt.may_be_sent_back();
             (is_ahead, attempt.waits.is_conditional && !attempt.premises.has_rows())
         };
-        let could_rank = self.state().attempt.rank_notes.could_rank;
-        Proviso { is_ahead: is_ahead && !self.joins_crowd(needs), is_conditional, could_rank }
+        let is_ahead = is_ahead && !self.joins_crowd(needs);
+        let attempt = &self.state().attempt;
+        let (is_guess, could_rank) = (attempt.has_stepped_ahead(), attempt.rank_notes.could_rank);
+        let longest_wait = attempt.longest_wait();
+        Proviso {
+            is_ahead: is_ahead || is_guess,
+            is_guess,
+            longest_wait,
+            is_conditional,
+            could_rank,
+        }
     }
 
     /// Its guesses were not at fault, so the second run may make some too.

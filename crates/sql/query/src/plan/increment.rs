@@ -233,7 +233,7 @@ impl IncrementPlan {
         let is_made = session.increment(transaction, table, at, increment, is_deferred).await?;
         mark!(statement_increments, is_made);
         if is_made {
-            tidepool_catalog::usage::count_write(table, crate::Event::Update);
+            tidepool_catalog::usage::count_write(transaction, table, crate::Event::Update);
         }
         Ok(is_made)
     }

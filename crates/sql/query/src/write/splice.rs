@@ -48,7 +48,7 @@ impl TableLayout {
             mark!(update_is_spliced);
             transaction.put(at, row)?;
             transaction.note_update(at);
-            tidepool_catalog::usage::count_write(&self.table, crate::Event::Update);
+            tidepool_catalog::usage::count_write(transaction, &self.table, crate::Event::Update);
             return Ok(true);
         }
         Ok(false)

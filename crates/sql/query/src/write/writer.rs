@@ -609,7 +609,7 @@ impl TableWriter {
     ) -> Result<()> {
         let [old, new] = [before, after].map(|version| version.map(|it| it.values));
         self.layout.check_replica_identity(event)?;
-        tidepool_catalog::usage::count_write(&self.layout.table, event);
+        tidepool_catalog::usage::count_write(host.transaction(), &self.layout.table, event);
         let (transaction, table) = (host.transaction(), &self.layout.table);
         if let Some(followed) = host.catalog_session().followed(transaction, table).await? {
             followed.record(transaction, table, old, new)?;

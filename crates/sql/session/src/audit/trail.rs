@@ -80,7 +80,15 @@ impl Session {
         self.clearance_for(prepared)
     }
 
+    /// A dry run has made-up ids, and neither writes nor shows anything. The next run has the records.
+    fn drop_lines_of_dry_run(&mut self) {
+        if self.transaction.as_ref().is_some_and(|it| it.is_dry()) {
+            self.trail.unwritten.clear();
+        }
+    }
+
     fn clearance(&mut self) -> Clearance<'_> {
+        self.drop_lines_of_dry_run();
         match std::mem::take(&mut self.trail.unwritten) {
             lines if lines.is_empty() => Clearance::GIVEN,
             lines => Clearance::after(self.write_lines(lines)),
@@ -90,6 +98,7 @@ impl Session {
     /// The end of a transaction and a pool's reset wait for the log too, but go on if their records are queued.
     /// Otherwise the connection ends, since clients and pools don't expect to be left inside of what they have ended.
     fn clearance_for(&mut self, prepared: &Prepared) -> Clearance<'_> {
+        self.drop_lines_of_dry_run();
         let node = &prepared.parsed.node;
         if self.trail.unwritten.is_empty()
             || !matches!(node, Some(NodeEnum::TransactionStmt(_) | NodeEnum::DiscardStmt(_)))
