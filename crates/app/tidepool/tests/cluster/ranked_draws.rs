@@ -296,3 +296,21 @@ fn a_wait_in_a_crowd_times_out_at_its_own_statement() {
     let answer = payer.extended("SELECT 1").extended(add).extended("SELECT 2").sync().lines();
     assert_eq!(answer, ["(1)", "SELECT 1", "ERROR 57014"]);
 }
+
+#[test]
+fn an_id_is_not_drawn_ahead_of_the_wait_for_its_table() {
+    let cluster = bank("");
+    let [mut payer, mut holder, _] = clients(&cluster);
+    (0..6).for_each(|_| _ = run(&mut payer, "SELECT pay(1, 'draw')"));
+    // The holder is brief enough in some of the rounds.
+    for _ in 0..10 {
+        run(&mut holder, "BEGIN; LOCK TABLE notes");
+        start_paying(&mut payer, "draw");
+        assert!(payer.is_silent_for(Duration::from_millis(30)));
+        let theirs = value(&mut holder, "SELECT nextval('notes_id_seq')");
+        run(&mut holder, "COMMIT");
+        assert_eq!(payer.lines().last().unwrap(), "SELECT 1");
+        assert_eq!(value(&mut payer, &format!("SELECT currval('notes_id_seq') > {theirs}")), "t");
+        (0..4).for_each(|_| _ = run(&mut payer, "SELECT pay(1, 'draw')"));
+    }
+}

@@ -77,6 +77,8 @@ impl Transaction {
         if self.is_dry() {
             return Err(self.fail(EngineError::Rerun));
         }
+        // Its holder may draw later values.
+        self.discard_draws();
         if wait && let Some(version) = Box::pin(self.prepare_to_wait_for(table_lock)).await? {
             return Ok(version);
         }
