@@ -25,6 +25,8 @@ and `CHECK (balance >= -credit_limit)`, which were no increments either.
 | A BEFORE trigger that runs a statement, or takes `clock_timestamp()` | PostgreSQL runs it under the row's lock, and the increment can't be made before its result is known. |
 | A BEFORE STATEMENT trigger | The statement's snapshot precedes it, so the update must not see a row that it inserts. |
 | A deferred trigger that fires | Its function may be replaced before the commit by one that reads the columns which it was not given. |
+| A statement that needs a glance, if a policy or a barrier hides rows from it | [What it evaluates gives the row away](bugs/increment-tried-conditions-on-a-hidden-row.md). Judging the policy on the glance first would do, but the planner has mixed its conditions with the statement's by then. |
+| An AFTER trigger that can't be called, behind one that is | [The first may change what the second goes by](bugs/increment-judged-a-trigger-too-early.md). |
 | A policy with a subquery | It reads other rows at the statement's snapshot. |
 | A NOTIFY that has a listener | Notifications are ordered by a snapshot that is taken under the transaction's locks. Sharers would need their commits' timestamps there; not built. |
 

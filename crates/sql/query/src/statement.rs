@@ -154,6 +154,7 @@ impl Plan {
     }
 
     pub(crate) fn of_program(mut program: Program, mut needs: Needs) -> Result<Plan> {
+        program.hides_rows = needs.hides_rows;
         let mut has_scan = false;
         program.for_each(&mut |node| has_scan |= matches!(node.kind, Kind::Scan(_)));
         let bound = has_scan.then(|| copy_of(&program));

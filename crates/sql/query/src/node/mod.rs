@@ -33,6 +33,8 @@ pub struct Program {
     pub ctes: Vec<Cte>,
     /// Whether it calls any function of the catalog, which may read and write anything.
     pub calls_functions: bool,
+    /// See [`crate::Plan::hides_rows`].
+    pub hides_rows: bool,
     /// Whether it takes its snapshot as it starts, and not at its first read: see `plan/moment.rs`.
     pub takes_snapshot_first: bool,
     /// Whether it may go on to read at its snapshot after a wait, and so must have that by then.

@@ -93,6 +93,8 @@ impl Flat {
             partitioned,
             parameterized_scans,
             unfit_partitions,
+            // A policy's conditions are in the tree, in their places.
+            hides_rows: _,
             // These matter only to a statement of several rows or parts.
             reads_without_locking: _,
             reads_between_rows: _,

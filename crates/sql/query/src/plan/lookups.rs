@@ -50,7 +50,7 @@ impl Lookups {
         let mut root = has_any.then(|| program.root.clone());
         root.iter_mut().for_each(|root| {
             root.for_each_mut(&mut |node| {
-                // A policy keeps those conditions from hidden rows, but a guard tells nothing of the row that fails it.
+                // A policy keeps those conditions from hidden rows, but here they can only be guards, which tell nothing of a row that fails one.
                 if is_filter_below_lock(node)
                     && let Node { kind: Kind::Filter(conditions), mut inputs, .. } =
                         node.inputs.remove(0)
@@ -158,7 +158,8 @@ impl Lookup {
         let mut columns = Vec::new();
         table.decode_row(&row, &mut columns)?;
         let inputs = Inputs::new(&columns, parameters, host.context());
+        // The filter may be a policy's.
         let matches = inputs.all_hold(&self.filter).unwrap_or(false);
-        Ok(inputs.value(&self.value).ok().filter(|_| matches))
+        Ok(matches.then(|| inputs.value(&self.value).ok()).flatten())
     }
 }

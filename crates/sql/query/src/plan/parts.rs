@@ -31,13 +31,13 @@ pub(super) fn find(program: &Program) -> Vec<IncrementPart> {
         if let Kind::Modify(modify) = &node.kind {
             let mut layouts = modify.layout.leaves.values().chain([&modify.layout]);
             has_triggers |= layouts.any(|it| it.table.triggers.iter().any(|it| it.may_fire()));
-            parts.extend(part_at(node, modify));
+            parts.extend(part_at(node, modify, program.hides_rows));
         }
     });
     if has_triggers { Vec::new() } else { parts }
 }
 
-fn part_at(node: &Node, modify: &Modify) -> Option<IncrementPart> {
+fn part_at(node: &Node, modify: &Modify, hides_rows: bool) -> Option<IncrementPart> {
     matches!(modify.action, Action::Update(_)).then_some(())?;
     let mut root = node.clone();
     let Node { kind: Kind::Lock(lock), inputs, .. } = &mut root.inputs[0] else { return None };
@@ -51,8 +51,12 @@ fn part_at(node: &Node, modify: &Modify) -> Option<IncrementPart> {
         return None;
     }
     let outputs = node.carried.clone();
-    let shortcut =
-        Shortcut::find(&Program { root, outputs: outputs.clone(), ..Program::default() })?;
+    let shortcut = Shortcut::find(&Program {
+        root,
+        outputs: outputs.clone(),
+        hides_rows,
+        ..Program::default()
+    })?;
     Some(IncrementPart {
         target: modify.of.first,
         one_time_filters,

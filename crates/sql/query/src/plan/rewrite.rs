@@ -388,14 +388,19 @@ impl Planner<'_> {
 /// Whether it only compares the `guarded` slots, and so can't give their values away in an error.
 fn is_leakproof(expr: &Expr, guarded: &Slots) -> bool {
     let Expr::Apply(operation, arguments) = expr else { return true };
-    let is_harmless = match operation {
+    !expr.reads_any(guarded)
+        || is_harmless(operation) && arguments.iter().all(|it| is_leakproof(it, guarded))
+}
+
+/// Whether it can't fail, whatever its operands.
+pub(super) fn is_harmless(operation: &Operation) -> bool {
+    match operation {
         Operation::Compare(_) | Operation::And | Operation::Or | Operation::Not => true,
         Operation::IsNull | Operation::Is(_) | Operation::InSorted => true,
         Operation::Quantified { test, .. } => matches!(**test, Operation::Compare(_)),
         Operation::Cast(cast) => cast.is_identity(),
         _ => false,
-    };
-    !expr.reads_any(guarded) || is_harmless && arguments.iter().all(|it| is_leakproof(it, guarded))
+    }
 }
 
 /// An operator that gives about its input's rows, in their order.

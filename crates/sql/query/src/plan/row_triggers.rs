@@ -17,6 +17,7 @@ use tidepool_txn::EngineError;
 use tidepool_types::{Comparison, Result, Value};
 
 use super::negation::having;
+use super::rewrite::is_harmless;
 use super::row_update::RowUpdate;
 use super::simplify::simplify;
 use crate::evaluate::Inputs;
@@ -39,6 +40,19 @@ fn firing(layout: &TableLayout, named: &[u16]) -> Vec<usize> {
     let triggers = layout.table.triggers.iter().enumerate();
     let fires = |it| layout.is_event_of(it, Event::Update, named);
     triggers.filter(|(_, it)| it.fires(false) && fires(it)).map(|it| it.0).collect()
+}
+
+/// Of an operation by itself, apart from its operands.
+fn may_fail(part: &Expr) -> bool {
+    match part {
+        Expr::Apply(Operation::Row(of), _) => !of.fields.iter().all(|it| it.1.is_comparable()),
+        Expr::Apply(Operation::Same(test), _) => !is_harmless(test),
+        Expr::Apply(operation, _) if !is_harmless(operation) => {
+            let mut folded = part.clone();
+            simplify(&mut folded).is_err() || folded.as_constant().is_none()
+        }
+        _ => false,
+    }
 }
 
 impl RowUpdate {
@@ -86,8 +100,12 @@ impl RowUpdate {
         if !self.takes_branch(layout, &layout.trigger_conditions[position], is_before)? {
             return Some(());
         }
-        // One that is deferred goes by the function and the settings of a later time.
-        trigger.deferrable.is_none().then_some(())?;
+        // One that is deferred, or runs after another, goes by the function and the settings of a later time.
+        // One for the statement has no row.
+        if trigger.deferrable.is_some() || !self.after_triggers.is_empty() || !trigger.for_each_row
+        {
+            return None;
+        }
         let (steps, mut next) = (&layout.outlines.get(position)?.as_ref()?.steps, 0);
         loop {
             let to = match steps.get(next)? {
@@ -190,7 +208,14 @@ impl RowUpdate {
 
     /// A condition that is true just if the trigger's is, without the parts that compare old and new values.
     fn decided(&mut self, layout: &TableLayout, condition: &Expr, is_before: bool) -> Option<Expr> {
+        let is_fallible = condition.any(&mut may_fail);
         let mut condition = having(self.over_row(layout, condition, is_before)?, true);
+        if is_fallible {
+            // No part of it may be passed over, as one side of an AND or an OR could be.
+            let mut is_joint =
+                |it: &Expr| matches!(it, Expr::Apply(Operation::And | Operation::Or, _));
+            return (!condition.any(&mut is_joint)).then_some(condition);
+        }
         self.decide(&mut condition);
         simplify(&mut condition).ok().map(|()| condition)
     }

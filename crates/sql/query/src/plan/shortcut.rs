@@ -80,13 +80,13 @@ impl Shortcut {
             unprojected(copy.as_ref().unwrap_or(&program.root), &program.outputs)?;
         let (Kind::Modify(modify), [input]) = (&root.kind, &root.inputs[..]) else { return None };
         let Kind::Lock(lock) = &input.kind else { return None };
+        // Whatever is evaluated on a glance could give a hidden row away, by its cost or by failing.
+        let is_discreet = |it: &Incrementing| !program.hides_rows || it.steady.is_empty();
         let shortcut = match &input.inputs[0] {
             Node { kind: Kind::Partitions(scan), inputs: arms, .. } => {
                 let increment = |(id, arm): (&ObjectId, &Node)| {
-                    Some((
-                        *id,
-                        Incrementing::of_partition(modify, lock, arm, &outputs, &mut lookups)?,
-                    ))
+                    let own = Incrementing::of_partition(modify, lock, arm, &outputs, &mut lookups);
+                    Some((*id, own.filter(is_discreet)?))
                 };
                 let increments =
                     BTreeMap::from_iter(scan.leaves.iter().zip(arms).filter_map(increment));
@@ -96,12 +96,9 @@ impl Shortcut {
                 }
                 Shortcut::Routed { scan: scan.clone(), stamp: modify.layout.stamp, increments }
             }
-            _ => Shortcut::Increment(Box::new(Incrementing::of(
-                modify,
-                lock,
-                &outputs,
-                &mut lookups,
-            )?)),
+            _ => Shortcut::Increment(Box::new(
+                Incrementing::of(modify, lock, &outputs, &mut lookups).filter(is_discreet)?,
+            )),
         };
         Some(if lookups.is_empty() {
             shortcut

@@ -1,7 +1,7 @@
 //! The columns that an increment leaves alone, but that its conditions, its triggers or its RETURNING read.
 //!
 //! If the statement does not name their values, it glances at the row. What it sees there is then as good as a parameter,
-//! since guards see to it that those columns are still the same when the increment is made.
+//! since guards see to it that those columns are still the same when the increment is made. No statement glances if rows are hidden from it.
 //!
 //! A glance at a hot row costs a round trip or more. So the last one stands in for the next, until an increment is refused for it.
 

@@ -114,11 +114,13 @@ impl TableLayout {
             self.check_domains(host, new, &is_given).await?;
         }
         for index in 0..self.table.triggers.len() {
-            if let (Some(new), Some(_)) = (&mut new, occasion.old) {
-                self.hide_generated(new);
+            let so_far = Occasion { new: new.as_deref(), ..occasion };
+            let Some(mut call) = self.prepare(host, index, true, so_far).await? else { continue };
+            // An update's function sees no generated values, which are all computed later. Its WHEN has seen the old ones.
+            if let (Some(new), Some(_), [_, ..]) = (&mut new, occasion.old, &self.generated[..]) {
+                self.generated.iter().for_each(|it| new[usize::from(it.0)] = Value::Null);
+                call.new = self.record(Some(new));
             }
-            let occasion = Occasion { new: new.as_deref(), ..occasion };
-            let Some(call) = self.prepare(host, index, true, occasion).await? else { continue };
             let is_for_row = self.table.triggers[index].for_each_row;
             match (self.fire(host, call).await?, &mut new) {
                 (Value::Null, _) if is_for_row => return Ok(false),
@@ -138,13 +140,6 @@ impl TableLayout {
             }
         }
         Ok(true)
-    }
-
-    /// An update's BEFORE triggers see no generated values, which are all computed after them.
-    fn hide_generated(&self, new: &mut [Value]) {
-        if self.has_before_update_trigger() {
-            self.generated.iter().for_each(|it| new[usize::from(it.0)] = Value::Null);
-        }
     }
 
     pub(super) fn has_before_update_trigger(&self) -> bool {
