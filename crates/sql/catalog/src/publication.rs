@@ -49,6 +49,22 @@ pub struct Route<'catalog> {
     pub listing: Option<&'catalog Listing>,
 }
 
+impl Route<'_> {
+    /// Why its filter or its columns don't suit the table's replica identity.
+    pub(crate) fn flaw_for(&self, table: &Table) -> Option<&'static str> {
+        let (listing, own) = (self.listing?, table.identity_columns().unwrap_or_default());
+        let is_full = table.annotations.replica_identity == ReplicaIdentity::Full;
+        let lacks_some = |list: &Vec<u16>| is_full || own.iter().any(|it| !list.contains(it));
+        if listing.reads.iter().any(|column| !own.contains(column)) {
+            return Some(
+                "Column used in the publication WHERE expression is not part of the replica identity.",
+            );
+        }
+        (listing.columns.as_ref().is_some_and(lacks_some))
+            .then_some("Column list used by the publication does not cover the replica identity.")
+    }
+}
+
 impl Publication {
     pub fn covers_schema(&self, schema: ObjectId) -> bool {
         self.has_all_tables || self.schemas.iter().any(|it| it.1 == schema)
@@ -126,24 +142,11 @@ impl Catalog {
         };
         let (name, mut lacks_identity) = (&table.name, false);
         for route in self.routes_of(table).filter(|it| it.publication.publishes[event as usize]) {
-            let identity = table.identity_columns();
-            let own = identity.as_deref().unwrap_or_default();
-            let is_full = table.annotations.replica_identity == ReplicaIdentity::Full;
-            let lacks_some = |list: &Vec<u16>| is_full || own.iter().any(|it| !list.contains(it));
-            let flaw = match route.listing {
-                Some(it) if it.reads.iter().any(|column| !own.contains(column)) => {
-                    "Column used in the publication WHERE expression is not part of the replica identity."
-                }
-                Some(it) if it.columns.as_ref().is_some_and(lacks_some) => {
-                    "Column list used by the publication does not cover the replica identity."
-                }
-                _ => {
-                    lacks_identity = identity.is_none();
-                    continue;
-                }
-            };
-            let error = sql_error!(INVALID_COLUMN_REFERENCE, "cannot {verb} table \"{name}\"");
-            return Err(error.with_detail(flaw));
+            if let Some(flaw) = route.flaw_for(table) {
+                let error = sql_error!(INVALID_COLUMN_REFERENCE, "cannot {verb} table \"{name}\"");
+                return Err(error.with_detail(flaw));
+            }
+            lacks_identity = table.identity_columns().is_none();
         }
         if lacks_identity {
             let error = sql_error!(

@@ -1,6 +1,7 @@
 //! A prepared increment goes on sharing its row, so later ones may be sent by publications that came after it.
 //! Its commit therefore adds those to its events, or their subscribers would be left with a stale row.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -9,8 +10,10 @@ use tidepool_base::Edits;
 use tidepool_txn::{Prepared, RecordedEvent, Reliance, SchemaPremise};
 use tidepool_types::{Result, SqlError, sql_error};
 
-use super::{FeedEvent, FeedRelation};
-use crate::{Catalog, CatalogSession, ReplicaIdentity, Table, stored};
+use super::{FeedEvent, FeedRelation, FeedRoute};
+use crate::{Catalog, CatalogSession, Event, ReplicaIdentity, Table, stored};
+
+const UPDATE: usize = Event::Update as usize;
 
 impl CatalogSession {
     /// Returns what its commit then relies on.
@@ -72,7 +75,7 @@ impl CatalogSession {
     }
 }
 
-/// A change goes to each publication that had its table then, or has it now. One that did both counts as it is now, unless the
+/// A change goes to each publication that had its row then, or has it now. The table is described as it is now, unless the
 /// transaction may itself have altered it.
 fn joined(
     catalog: &Catalog,
@@ -80,18 +83,37 @@ fn joined(
     recorded: Option<FeedRelation>,
     has_own_definitions: bool,
 ) -> FeedRelation {
-    let present = FeedRelation::of(catalog, table);
+    let mut present = FeedRelation::of(catalog, table);
+    let has_identity = table.identity_columns().is_some_and(|columns| {
+        recorded.as_ref().is_none_or(|it| it.line[0].identity_columns == columns)
+    });
+    // Such a publication refuses every later update. This one can't be refused, and would stop a subscriber.
+    for (shown, route) in present.routes.iter_mut().zip(catalog.routes_of(table)) {
+        shown.publishes[UPDATE] &= has_identity && route.flaw_for(table).is_none();
+    }
     let (mut first, second) = match recorded {
         None => return present,
         Some(recorded) if has_own_definitions => (recorded, present),
         Some(recorded) => (present, recorded),
     };
-    for route in second.routes {
-        if first.routes.iter().all(|it| it.publication != route.publication) {
-            first.routes.push(route);
+    second.routes.into_iter().for_each(|route| add_route(&mut first.routes, route));
+    first
+}
+
+/// A reader takes the rows of all routes of a publication, but those must agree on the name and the columns.
+fn add_route(routes: &mut Vec<FeedRoute>, route: FeedRoute) {
+    match routes.iter_mut().find(|it| it.publication == route.publication) {
+        None => routes.push(route),
+        Some(_) if !route.publishes[UPDATE] => {}
+        Some(known) if !known.publishes[UPDATE] => *known = route,
+        Some(known) => {
+            known.columns = known.columns.take().zip(route.columns).map(|(some, others)| {
+                Vec::from_iter(BTreeSet::from_iter(some.into_iter().chain(others)))
+            });
+            let route = FeedRoute { height: known.height, columns: known.columns.clone(), ..route };
+            routes.push(route);
         }
     }
-    first
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

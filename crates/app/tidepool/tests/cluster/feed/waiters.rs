@@ -118,6 +118,9 @@ fn a_prepared_increment_is_sent_by_the_publications_that_came_after_it() {
         (inserts, "ALTER PUBLICATION p SET (publish = 'update')", "1 2"),
         (filtered, "ALTER PUBLICATION p SET TABLE fees", "1 2"),
         (PUBLISH, "DROP PUBLICATION p; CREATE PUBLICATION p", "2"),
+        (PUBLISH, "ALTER PUBLICATION p SET TABLE fees WHERE (id > 1)", "2"),
+        (PUBLISH, "ALTER PUBLICATION p SET (publish = 'insert')", "2"),
+        (PUBLISH, "ALTER PUBLICATION p SET TABLE fees (id)", "1 2"),
         ("ALTER TABLE fees REPLICA IDENTITY FULL", PUBLISH, "1 2"),
         ("CREATE PUBLICATION other FOR TABLE fees", PUBLISH, "1 2"),
     ] {
@@ -129,5 +132,24 @@ fn a_prepared_increment_is_sent_by_the_publications_that_came_after_it() {
         run(&mut late, ADD);
         run(&mut admin, "COMMIT PREPARED 'x'");
         assert_eq!(totals(&mut admin), sent, "{before}; {change}");
+    }
+}
+
+#[test]
+fn a_prepared_increment_is_not_sent_without_its_key() {
+    let (_cluster, [mut admin, mut payer, _]) = start();
+    run(&mut payer, "SET tidepool.increments = deferred");
+    for (before, listing, sent) in [
+        ("", "(total)", ""),
+        ("", "WHERE (total > 0)", ""),
+        (PUBLISH, "(total)", "1"),
+        ("ALTER TABLE fees REPLICA IDENTITY NOTHING", "", ""),
+    ] {
+        reset(&mut admin);
+        run(&mut admin, &format!("SELECT; {before}"));
+        run(&mut payer, &format!("BEGIN; {ADD}; PREPARE TRANSACTION 'x'"));
+        run(&mut admin, &format!("ALTER PUBLICATION p SET TABLE fees {listing}"));
+        run(&mut admin, "COMMIT PREPARED 'x'");
+        assert_eq!(totals(&mut admin), sent, "{before}; {listing}");
     }
 }
