@@ -191,8 +191,14 @@ fn a_bare_mount_point_is_not_taken_for_the_repository() {
 #[test]
 fn a_mount_point_that_once_was_the_repository_is_not_taken_for_it() {
     // How the files came onto the volume, whether a backup has run there since, and whether it still does.
-    let cases =
-        [("mv", false, false), ("mv", true, false), ("cp -a", true, false), ("cp -a", true, true)];
+    let leaving_folders = r#"cp -a "$0"/* "$1" && find "$0" -type f -delete && :"#;
+    let cases = [
+        ("mv", false, false),
+        (leaving_folders, false, false),
+        ("mv", true, false),
+        ("cp -a", true, false),
+        ("cp -a", true, true),
+    ];
     side_by_side(cases, |(tool, has_run, is_running)| {
         let cluster = bank();
         let [archive, volume, beneath] =

@@ -11,13 +11,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
-use rustix::fs::{AtFlags, XattrFlags, fgetxattr, fsetxattr, statat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, XattrFlags, fgetxattr, fsetxattr, openat, statat};
 use serde::{Deserialize, Serialize};
 use tidepool_base::Timestamp;
 
 const LABEL: &str = "user.tidepool.stored";
-/// The first is pruned only once there is the second.
-const LASTING_FILES: [&str; 2] = ["log/0000000000", "manifests"];
+/// It is pruned only once there is a manifest.
+const FIRST_SEGMENT: &str = "log/0000000000";
+const MANIFESTS: &str = "manifests";
 const LONGEST_LABEL_BYTES: usize = 1024;
 
 /// The last segment of a series.
@@ -73,7 +74,8 @@ impl Volume {
     /// Whether it has files of the series which no stray write beneath a mount point leaves.
     pub fn has(&self, series: &str) -> bool {
         self.shows(|directory| {
-            LASTING_FILES.iter().any(|file| is_in(directory, &format!("{series}/{file}")))
+            is_in(directory, &format!("{series}/{FIRST_SEGMENT}"))
+                || has_entries(directory, &format!("{series}/{MANIFESTS}"))
                 || label_of(directory)
                     .is_some_and(|it| it.series == series && is_in(directory, &it.path))
         })
@@ -125,4 +127,13 @@ fn label_of(directory: &File) -> Option<End> {
 
 fn is_in(directory: &File, path: &str) -> bool {
     statat(directory, path, AtFlags::empty()).err() != Some(rustix::io::Errno::NOENT)
+}
+
+/// A move of all files may leave their folders behind.
+fn has_entries(directory: &File, folder: &str) -> bool {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    match openat(directory, folder, flags, Mode::empty()).and_then(Dir::new) {
+        Ok(mut all) => all.any(|it| !it.is_ok_and(|it| [c".", c".."].contains(&it.file_name()))),
+        Err(error) => error != rustix::io::Errno::NOENT,
+    }
 }
