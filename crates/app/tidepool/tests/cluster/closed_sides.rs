@@ -193,3 +193,16 @@ fn a_closed_source_gives_no_ids_and_is_as_before_once_it_is_open() {
         });
     }
 }
+
+#[test]
+fn a_closed_source_admits_what_release_0_6_does_to_go_back() {
+    on_both(PAYMENTS, |it| {
+        let it = with_a_way_back(it);
+        let mut tool = it.postgres.connect("postgres");
+        tool.batch_execute(
+            "SET application_name = 'tidepool import'; SET default_transaction_read_only = off",
+        )
+        .unwrap();
+        assert_eq!(rows(&mut tool, "SELECT setval('payments_id_seq', 70, true)"), ["70"]);
+    });
+}

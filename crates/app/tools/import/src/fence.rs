@@ -6,6 +6,7 @@
 
 use postgres::{Client, Transaction};
 
+use crate::address::APPLICATION;
 use crate::{Error, News};
 
 /// Of the triggers, and of the schema that has their function.
@@ -39,9 +40,14 @@ pub(crate) fn raise(client: &mut Client, side: Side, tables: &[u32]) -> Result<(
         "EXISTS (SELECT FROM pg_database d JOIN pg_db_role_setting ON setdatabase = d.oid AND setrole = 0
                  WHERE datname = current_database() AND {admits_no_one} AND 'default_transaction_read_only=on' = ANY (setconfig))"
     );
+    // After a rollback, the way back is taken by release 0.6, whose connections show only by their name.
+    let is_client = match side {
+        Side::Postgres => format!("current_setting('application_name') <> '{APPLICATION}'"),
+        Side::Tidepool => "true".into(),
+    };
     let refuse_if_closed = format!(
         "IF has_table_privilege('pg_database', 'SELECT') AND has_table_privilege('pg_db_role_setting', 'SELECT')
-            AND current_setting('tidepool_import.passes_fence', true) IS DISTINCT FROM 'on' THEN
+            AND current_setting('tidepool_import.passes_fence', true) IS DISTINCT FROM 'on' AND {is_client} THEN
              IF {is_closed} THEN
                  RAISE read_only_sql_transaction USING MESSAGE = 'this database is closed, since its clients have been moved to another';
              END IF;
