@@ -377,9 +377,28 @@ impl StoreBook {
         secret: &Secret,
         question: impl Fn() -> ForStore,
     ) -> Option<Answer> {
+        self.ask_leader_among(self.addresses.all(), secret, question).await
+    }
+
+    /// The same, for a store without a disk, which has nothing else to tell a copy from its original by.
+    pub(crate) async fn ask_own_leader<Answer: DeserializeOwned>(
+        &self,
+        secret: &Secret,
+        question: impl Fn() -> ForStore,
+    ) -> Option<Answer> {
+        let (mut addresses, map) = (self.addresses.all(), self.map());
+        addresses.retain(|_, it| !self.routes.lock().may_be_the_originals(it, &map));
+        self.ask_leader_among(addresses, secret, question).await
+    }
+
+    async fn ask_leader_among<Answer: DeserializeOwned>(
+        &self,
+        addresses: BTreeMap<StoreId, String>,
+        secret: &Secret,
+        question: impl Fn() -> ForStore,
+    ) -> Option<Answer> {
         // Until then, a question names no cluster, and any leader would take it.
         self.cluster.get()?;
-        let addresses = self.addresses.all();
         let mut asking = FuturesUnordered::new();
         for address in addresses.values() {
             asking.push(ask_store::<Option<Answer>>(address, secret, question()));

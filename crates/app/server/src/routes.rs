@@ -91,6 +91,17 @@ impl Routes {
         self.found.get(address).is_some_and(is_in_place)
     }
 
+    /// Whether only the map has that address, while a listed store is not where the map has it.
+    pub fn may_be_the_originals(&self, address: &String, map: &StoreMap) -> bool {
+        let is_displaced = |it: &Found| {
+            map.store(it.store)
+                .is_some_and(|its| !its.address.is_empty() && its.address != it.own_address)
+        };
+        !self.listed.contains(address)
+            && map.stores.iter().any(|it| it.address == *address)
+            && self.listed_stores().any(is_displaced)
+    }
+
     /// The addresses to call that are not in the map, nor known to lead to one that is.
     pub fn strangers(&self, map: &StoreMap) -> Vec<String> {
         let is_stranger = |address: &&String| {
@@ -200,6 +211,17 @@ mod tests {
         assert_eq!(chosen(&[("x", None), ("y", Some(0))]), ["y", "b", "c", "d"]);
         assert_eq!(chosen(&[("x", None), ("y", Some(1)), ("c", None)]), ["x", "y", "c", "d"]);
         assert_eq!(chosen(&[("x", None), ("b", None), ("d", None)]), ["a", "b", "c", "d"]);
+    }
+
+    #[test]
+    fn an_unlisted_address_of_the_map_is_in_doubt_beside_a_displaced_store() {
+        let mut store = routes(&[("x", Some(0)), ("b", None)]);
+        let doubts = |store: &Routes| {
+            ["b", "c", "y"].map(|it| store.may_be_the_originals(&it.into(), &map()))
+        };
+        assert_eq!(doubts(&store), [false; 3]);
+        store.found.get_mut("x").unwrap().own_address = "x".into();
+        assert_eq!(doubts(&store), [false, true, false]);
     }
 
     #[test]

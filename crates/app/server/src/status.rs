@@ -61,7 +61,7 @@ pub struct StoreStatus {
     pub data: tidepool_store::Status,
     pub map: Arc<StoreMap>,
     /// Where it has a peer at another address than that map has.
-    pub(crate) detours: Detours,
+    pub detours: Detours,
     /// On the disk that holds its pages.
     pub free_bytes: u64,
     pub copy_bytes_per_second: u64,

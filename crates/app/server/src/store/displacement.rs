@@ -43,7 +43,7 @@ impl Store {
         &self,
         last_incarnation: Incarnation,
     ) -> Result<(), ServerError> {
-        let (book, mut has_warned, mut is_seeking) = (self.book(), false, false);
+        let (book, mut has_warned) = (self.book(), false);
         let strangers = loop {
             let (is_starting, map) = (self.status().is_starting(), self.own_map());
             if map.cluster.is_none() && is_starting {
@@ -57,6 +57,11 @@ impl Store {
             } else if !self.is_displaced_in(&map) {
                 break Strangers::default();
             }
+            let listed = &self.arrival.options.cluster.stores;
+            if self.arrival.is_listed() && listed.len() >= map.members().count() {
+                // The list may be in any order, and ids may have gaps, so a place in it tells nothing.
+                book.seek_all_in_the_list(&map);
+            }
             let twin = self.arrival.twin(self.id, &map).await;
             let called = book.addresses_by(&map);
             if let Some(twin) = &twin
@@ -67,7 +72,6 @@ impl Store {
             // Only a listed store that has found its own peers gives the book a map.
             let is_told = || book.map().cluster == map.cluster;
             book.ask_around(&self.arrival.secret, |_| is_told()).await;
-            let listed = &self.arrival.options.cluster.stores;
             if is_told()
                 || called.iter().all(|(store, at)| *store == self.id || listed.contains(at))
             {
@@ -77,12 +81,6 @@ impl Store {
                     through: if is_apart { last_incarnation } else { Incarnation::default() },
                     of_twin: of_twin.unwrap_or_default(),
                 };
-            } else if self.arrival.is_listed()
-                && listed.len() >= map.members().count()
-                && !std::mem::replace(&mut is_seeking, true)
-            {
-                // Ids have gaps once stores have been replaced, so a place in the list tells nothing.
-                book.seek_all_in_the_list(&map);
             } else if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!("the store waits, because {UNPLACED}");
             }

@@ -182,14 +182,22 @@ impl Arrival {
     /// Refuses a directory that is another store's, as far as those who answer can tell.
     async fn confirm(&self, id: StoreId) -> Result<StoreId, ServerError> {
         let book = self.options.cluster.book();
-        book.ask_around(&self.secret, |_| book.map().cluster.is_some()).await;
+        let answers = book.ask_around(&self.secret, |_| book.map().cluster.is_some()).await;
         let map = book.map();
+        // A copy's map leads to the original, which has other peers.
+        let has_same_peers = |twin: &StoreStatus| {
+            let is_peer =
+                |it: &StoreStatus| twin.map.members().any(|(_, its)| its.address == it.address);
+            answers.values().flatten().any(is_peer)
+        };
         let here = map.members().find(|(_, entry)| entry.address == self.address).map(|it| it.0);
         if map.store(id).is_some_and(|entry| entry.state == StoreState::Removed) {
             Err(ServerError::Refused(Refusal::Removed(id).to_string()))
         } else if let Some(expected) = here.filter(|here| *here != id) {
             Err(ServerError::Store(StoreError::WrongPlace { found: id, expected }.into()))
-        } else if let Some(StoreStatus { address, .. }) = self.twin(id, &map).await {
+        } else if let Some(StoreStatus { address, .. }) =
+            self.twin(id, &map).await.filter(has_same_peers)
+        {
             Err(ServerError::Twin { id, address })
         } else {
             Ok(id)
@@ -239,7 +247,8 @@ impl Arrival {
                 return Ok(id);
             } else if map.cluster.is_some()
                 && !is_early
-                && let Some(outcome) = book.ask_leader(&self.secret, || self.enlistment(None)).await
+                && let Some(outcome) =
+                    book.ask_own_leader(&self.secret, || self.enlistment(None)).await
             {
                 let (id, map) = Amendment::outcome(outcome)?;
                 book.learn(&map);

@@ -1,5 +1,7 @@
 //! A cluster starts again after its stores have moved, whatever their ids and whoever has the old list.
 
+use std::process::Command;
+
 use tidepool_local::Process;
 use tidepool_server::{ClusterOptions, cluster_status};
 use tidepool_testbed::{Cluster, eventually, rows, succeed};
@@ -100,4 +102,51 @@ fn a_store_that_has_moved_is_found_after_a_power_cut_that_cost_its_disk() {
     ["store1", "store2", "node0", "store0"].iter().for_each(|name| cluster.restart(name));
     expect_the_table(&cluster);
     cluster.wait_until_ready("store0");
+}
+
+#[test]
+fn a_copy_of_stores_whose_ids_have_gaps_runs_beside_its_original() {
+    let [original, copy] = [(); 2].map(|()| start("--nodes 1 --threads 1 --stores 5"));
+    for name in ["store0", "store1"] {
+        succeed(&mut original.tidepool(&["remove-store", &original.process(name).listen]));
+    }
+    let stores = ["store2", "store3", "store4"];
+    copy.kill_all();
+    original.kill_all();
+    for store in stores {
+        std::fs::remove_dir_all(copy.dir().join(store)).unwrap();
+        succeed(Command::new("cp").arg("-a").arg(original.dir().join(store)).arg(copy.dir()));
+    }
+    std::fs::copy(original.dir().join("secret"), copy.dir().join("secret")).unwrap();
+    for cluster in [&original, &copy] {
+        let list = stores.map(|name| cluster.process(name).listen).join(",");
+        for name in stores {
+            restart_with(cluster, name, |store| set_flag(store, "--stores", &list));
+        }
+        stores.iter().for_each(|name| cluster.wait_until_ready(name));
+    }
+}
+
+/// An empty store would follow that address, and on a copy it is the original's.
+#[test]
+fn a_store_with_a_list_out_of_order_passes_on_no_address_from_its_disk() {
+    let cluster = with_a_table("--nodes 1 --threads 1");
+    let old = [0, 1, 2].map(|it| cluster.process(&format!("store{it}")).listen);
+    let list = [50, 52, 51].map(|it| address(&cluster, it));
+    cluster.kill_all();
+    restart_at(&cluster, "store0", &list[0], &list);
+    restart_at(&cluster, "store1", &list[2], &list);
+    let options = ClusterOptions::new(list.to_vec(), cluster.dir().join("secret"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("the first has found the second, and looks for the third in its list", || {
+        let Ok(status) = runtime.block_on(cluster_status(&options)) else { return false };
+        let mut stores = status.stores.values().flat_map(|it| &it.status);
+        stores.find(|it| it.address == list[0]).is_some_and(|first| {
+            let called = |store: usize| {
+                let in_map = &first.map.stores.get(store)?.address;
+                Some(first.detours.get(in_map).unwrap_or(in_map))
+            };
+            called(1) == Some(&list[2]) && called(2).is_some_and(|it| *it != old[2])
+        })
+    });
 }
