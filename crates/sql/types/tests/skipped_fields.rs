@@ -17,8 +17,8 @@ const HARMLESS: [(&str, usize, &str); 11] = [
     ("query/src/expression.rs", 5, "only a self-contained expression is sent"),
     (
         "query/src/node/mod.rs",
-        5,
-        "variants, which fail the encoding, a check that the leader makes, and a way to read less",
+        6,
+        "variants, which fail the encoding, a check that the leader makes, and ways to read and lock less",
     ),
     (
         "query/src/node/scan.rs",
@@ -26,7 +26,11 @@ const HARMLESS: [(&str, usize, &str); 11] = [
         "a way to read fewer rows, and one for queues, which no worker takes",
     ),
     ("query/src/node/write.rs", 4, "ways to lock in fewer round trips"),
-    ("query/src/write/layout.rs", 1, "a stamp, which only its own process knows"),
+    (
+        "query/src/write/layout.rs",
+        2,
+        "a stamp, which only its own process knows, and a way to lock less",
+    ),
     ("types/src/error.rs", 1, "a cause, which concerns only its own transaction"),
 ];
 
