@@ -130,7 +130,7 @@ impl Call {
         match &self.result {
             None => "nothing",
             Some(Ok(Reply::Committed)) => "committed",
-            Some(Ok(Reply::Refused | Reply::TurnedAway(_))) => "refused",
+            Some(Ok(Reply::Refused | Reply::RefusedInPlace | Reply::TurnedAway(_))) => "refused",
             Some(Ok(_)) => "another reply",
             Some(Err(EngineError::ReadsChanged)) => "reads changed",
             Some(Err(EngineError::SnapshotTooOld)) => "snapshot too old",

@@ -68,6 +68,7 @@ pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
             sql += &format!("\n{more}");
         }
         let client = clients.entry(name).or_insert_with(|| connect(u16::from(name - b'a')));
+        let _step = Step(path, number);
         let answer = match verb {
             b'>' => client.query(&sql).lines(),
             b'|' => sql.split("; ").fold(client, RawClient::extended).sync().lines(),
@@ -98,6 +99,17 @@ pub fn play(path: &Path, connect: impl Fn(u16) -> RawClient) {
         return std::fs::write(path, played).expect("a writable script");
     }
     assert!(differences.is_empty(), "{}:\n{}", path.display(), differences.join("\n"));
+}
+
+/// Names the line at which a script has panicked, as it does if the server is silent.
+struct Step<'a>(&'a Path, i32);
+
+impl Drop for Step<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("at {}:{}", self.0.display(), self.1);
+        }
+    }
 }
 
 /// Silence alone may be a statement that has yet to reach its lock, so the server must say so too.

@@ -72,8 +72,9 @@ pub fn check_commits(oracle: &Oracle) -> Verdict {
 /// A refusal must rest on committed rows. One that rests on a reservation or a lock whose holder
 /// then rolls back is a refusal that waiting would have avoided.
 pub fn check_refusals(history: &History, oracle: &Oracle) -> Verdict {
-    let is_refused =
-        |call: &Call| matches!(call.reply(), Some(Reply::Refused | Reply::TurnedAway(_)));
+    let is_refused = |call: &Call| {
+        matches!(call.reply(), Some(Reply::Refused | Reply::RefusedInPlace | Reply::TurnedAway(_)))
+    };
     for (attempt, call) in history.calls().filter(|each| is_refused(each.1)) {
         let justified = match &call.request {
             Request::Commit(commit) => commit_may_fail(oracle, commit, call),

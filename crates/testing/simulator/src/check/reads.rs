@@ -97,7 +97,7 @@ impl Read<'_, '_> {
                         | (Request::Acquire(_), Reply::Refused)
                         | (
                             Request::Acquire(_) | Request::Reserve { .. } | Request::Commit(_),
-                            Reply::TurnedAway(_)
+                            Reply::RefusedInPlace | Reply::TurnedAway(_)
                         )
                         | (Request::Reserve { .. }, Reply::Reserved | Reply::Refused)
                         | (Request::TableLock { .. }, Reply::Entered(_))

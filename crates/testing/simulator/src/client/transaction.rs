@@ -214,7 +214,7 @@ impl<'client> Transaction<'client> {
         if commit.reads.is_none() && self.client.random.percent(30) {
             // Turned down, it must still hold its earlier locks, and so may simply try again.
             match self.ask(Request::Commit(Commit { is_tentative: true, ..commit.clone() })).await {
-                Ok(Reply::Refused | Reply::TurnedAway(_))
+                Ok(Reply::Refused | Reply::RefusedInPlace | Reply::TurnedAway(_))
                 | Err(Stop::Failed(EngineError::Deadlock | EngineError::Cancelled)) => {}
                 outcome => return outcome.map(drop),
             }
