@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
+Of 1105: 1075 fixed, 9 refused, 8 left, 13 no bug.
 
 ## SQL
 
@@ -110,6 +110,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A site that had stepped down acknowledged COMMIT PREPARED](commit-prepared-at-a-standby.md) | fixed |
 | loss | [A promotion freed a prepared transaction's table, and a backup left one out](copies-forget-a-prepared-transactions-trees.md) | fixed |
 | loss | [A copy led to its original by the addresses on its disk](copy-led-to-the-original-by-its-disk.md) | fixed |
+| loss | [Empty folders beneath a mount point passed for a series](empty-folders-passed-for-a-series.md) | fixed |
 | loss | [A folder with another key was taken for an older one](folder-with-another-key-is-passed-over.md) | fixed |
 | loss | [A backup and a standby exited after one silent minute](followers-give-up.md) | fixed |
 | loss | [A mount point that once was the repository was filled anew](former-repository-beneath-a-mount-point.md) | fixed |
@@ -277,6 +278,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A COPY that committed by itself left its id and its notifications behind](copy-bypasses-the-commit.md) | fixed |
 | wrong | [A plain CREATE INDEX outlived its rollback, and could not be stopped](create-index-outlives-its-transaction.md) | fixed |
 | wrong | [A new era forgot which dropped trees had been given up](dropped-tree-is-forgotten-in-a-new-era.md) | fixed |
+| wrong | [The audit trail and the statistics told of dry runs](dry-run-was-audited-and-counted.md) | fixed |
 | wrong | [A foreign key's check accepted another parent, if the child had a trigger](early-check-forgets-its-wait.md) | fixed |
 | wrong | [A foreign key's early check failed though the parent was there](early-check-refuses-a-new-parent.md) | fixed |
 | wrong | [When the epoch changed, a later entry of an account got a lower id](follower-draws-before-its-predecessor.md) | fixed |
@@ -285,7 +287,11 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A row's next writer missed what its holder had left outside the rows](handed-row-before-definitions.md) | fixed |
 | wrong | [Under READ COMMITTED, WHEN OTHERS caught a 40001 that PostgreSQL never raises](handler-catches-a-doubt-about-a-row.md) | fixed |
 | wrong | [WHEN OTHERS caught an abort that was only meant to run the statement again](handler-swallows-a-hidden-abort.md) | fixed |
+| wrong | [An id was drawn ahead of the wait for its table](id-was-drawn-ahead-of-its-tables-lock.md) | fixed |
+| wrong | [An increment passed over the part of a trigger's condition that fails](increment-dropped-a-failing-operand.md) | fixed |
 | wrong | [An increment dropped the cast that was written around it](increment-drops-its-cast.md) | fixed |
+| wrong | [An increment gave a trigger for the statement the row's NEW and OLD](increment-gave-a-statement-trigger-a-row.md) | fixed |
+| wrong | [An increment judged an AFTER trigger before the one ahead of it had run](increment-judged-a-trigger-too-early.md) | fixed |
 | wrong | [A snapshot found a hot row by its key but not by an index](index-forgets-a-chained-entry.md) | fixed |
 | wrong | [A read by an index missed an acknowledged commit that also had a batch of inserts](index-misses-a-commit-with-a-batch.md) | fixed |
 | wrong | [FOR KEY SHARE blamed a holder for others' writes](key-share-blames-the-holder.md) | fixed |
@@ -293,16 +299,20 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [FOR KEY SHARE returned the row from before its wait](key-share-returns-the-old-row.md) | fixed |
 | wrong | [A statement's later part finds rows that were committed while its first part waited](later-part-reads-after-a-wait.md) | fixed |
 | wrong | [A later setting unlocked an earlier increment](later-setting-unlocks-an-increment.md) | fixed |
+| wrong | [A lazy child locked its parent ahead of its turn](lazy-child-locked-its-parent-ahead.md) | fixed |
 | wrong | [A lazy transaction kept what it had learnt before its turn](lazy-transaction-learns-before-its-turn.md) | fixed |
 | wrong | [An expression with a literal was not recognised in GROUP BY or ORDER BY](literal-hides-a-grouped-expression.md) | fixed |
 | wrong | [A literal before BETWEEN or IN was read as one type for all its comparisons](literal-takes-its-first-type.md) | fixed |
 | wrong | [A statement gave back a foreign key's lock, or kept locks that it had no use for](lock-is-given-back-by-another-statement.md) | fixed |
 | wrong | [A transaction's locks ended one by one](locks-end-one-by-one.md) | fixed |
+| wrong | [At a crowded row, one timeout covered several statements](long-timeout-covered-several-statements.md) | fixed |
 | wrong | [A session that had lost its advisory lock went on answering pings](lost-advisory-lock-passes-a-ping.md) | fixed |
+| wrong | [A request waited for a row that only a made-up id had picked](made-up-id-waited-for-a-strangers-row.md) | fixed |
 | wrong | [A row's next holder was heard first](next-holder-notifies-first.md) | fixed |
 | wrong | [`now()` was before an earlier `clock_timestamp()` of its session](now-is-before-an-earlier-reading.md) | fixed |
 | wrong | [A notification from before an UNLISTEN came after a new LISTEN](old-notification-after-a-new-listen.md) | fixed |
 | wrong | [One clock that was far ahead ended the order of times on all nodes](one-wrong-clock-ends-the-order.md) | fixed |
+| wrong | [A refused increment lost its place](refused-increment-lost-its-place.md) | fixed |
 | wrong | [A transaction that ran again forgot its LISTEN](rerun-forgets-listen.md) | fixed |
 | wrong | [A batch that had spilled and was run again credited its accounts twice](rerun-in-midway-applies-spilled-writes-twice.md) | fixed |
 | wrong | [A transaction that ran again unseen repeated its `setval`, and a value was drawn twice](rerun-repeats-setval.md) | fixed |
@@ -353,6 +363,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [A setting or a savepoint ended the sharing of a hot row](settings-and-savepoints-ended-sharing.md) | fixed |
 | promise | [NOWAIT and SKIP LOCKED failed for a shared increment that they did not need](shared-increment-refuses-free-rows.md) | fixed |
 | promise | [A simulated run with SQL could take another course on a busy machine](simulated-run-read-the-real-clock.md) | fixed |
+| promise | [A slot failed shared increments beside temporary tables](slot-failed-increments-beside-temporary-tables.md) | fixed |
 | promise | [After inserting a key that another had deleted, a statement drew a lower value than that one](spare-values-outlive-a-freed-key.md) | fixed |
 | promise | [`statement_timestamp()` after a lazy increment failed where no second run was possible](statement-time-needs-a-second-run.md) | fixed |
 | promise | [A cancel ended the transaction of a tentative commit](tentative-commit-ended-at-a-cancel.md) | fixed |
@@ -369,6 +380,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A slot's `failover` was accepted and ignored](failover-of-a-slot-is-ignored.md) | fixed |
 | loss | [The feed skipped a prepared increment whose table was published later](feed-skipped-a-prepared-increment.md) | fixed |
 | loss | [The feed skipped a writer that waited while its table was published](feed-skips-a-writer-that-waited.md) | fixed |
+| loss | [A prepared increment was dropped from the feed, or sent without its key](prepared-increment-went-by-the-wrong-route.md) | fixed |
 | loss | [An upgrade after a TRUNCATE ended every slot](upgrade-ended-every-slot.md) | fixed |
 | wrong | [The feed sent a `regclass` by a stale name](feed-sent-stale-names-of-objects.md) | fixed |
 | stop | [A deep row filter aborted each node that decoded it](row-filter-aborted-its-node.md) | fixed |
@@ -629,6 +641,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A cutover waited without end for any open transaction](cutover-waits-for-any-open-transaction.md) | fixed |
 | stop | [A cutover found out too late that its way back could not work](cutover-was-not-rehearsed.md) | fixed |
 | stop | [`pg_dump` failed on a database with a range type over integers or text](dump-fails-on-a-range-of-integers.md) | fixed |
+| stop | [The fence refused the `go-back` of release 0.6](fence-refused-the-go-back-of-0-6.md) | fixed |
 | stop | [`go-back` failed beside a table that the cutover had left out](go-back-failed-beside-a-table-left-out.md) | fixed |
 | stop | [`go-back` waited for a reader with both sides closed, and lost an owner's column](go-back-mishandled-what-was-suspended.md) | fixed |
 | stop | [A return refused a column named json](go-back-refuses-a-column-named-json.md) | fixed |
@@ -716,6 +729,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [`tidepool check` left a waiting session for each table that it gave up](check-left-its-sessions-waiting.md) | fixed |
 | stop | [`tidepool check` waited for ever behind a migration that waits for a prepared transaction](check-waited-behind-a-migration.md) | fixed |
 | stop | [`tidepool check` waited for ever for a prepared transaction](check-waited-for-a-prepared-transaction.md) | fixed |
+| stop | [A copy's stores took their original's addresses](copy-took-its-originals-addresses.md) | fixed |
 | stop | [A drain stalled PgBouncer behind HAProxy](drain-stalls-pgbouncer.md) | fixed |
 | stop | [The benchmark's load gave up with 23505 after an unknown outcome](load-fails-after-an-unknown-outcome.md) | fixed |
 | stop | [A store that had moved was never called once it had lost its disk](moved-store-without-a-disk-was-never-called.md) | fixed |
@@ -754,6 +768,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | security | [A foreign key's action ran the child's code as whoever changed the parent](foreign-key-action-ran-as-caller.md) | fixed |
 | security | [A former owner replaced a function or a view after waiting for its new owner](former-owner-acted-after-a-wait.md) | fixed |
 | security | [A table's former owner kept its grants on columns](former-owner-kept-column-grants.md) | fixed |
+| security | [An increment tried a tenant's conditions on a row that its policy hides](increment-tried-conditions-on-a-hidden-row.md) | fixed |
 | security | [A table's owner could add an index without CREATE on its schema](index-needed-no-create.md) | fixed |
 | security | [A role with no grants could hold any table, database or role locked](locks-before-privileges.md) | fixed |
 | security | [A login that had begun went by the role as it was then](login-outlived-nologin.md) | fixed |
@@ -913,15 +928,22 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | stop | [A long query string of SET or LISTEN ignored a cancel, and held its thread](string-of-settings-ignored-a-cancel.md) | fixed |
 | stop | [Takers of a table lock starved its readers](table-lockers-starve-readers.md) | fixed |
 | stop | [`tidepool workload` waited for ever for a machine that was gone](workload-waited-for-a-lost-machine.md) | fixed |
+| promise | [A long recovery retired the leaves that a tail was about to fill](a-long-recovery-retired-the-tail.md) | fixed |
+| promise | [A replay waited behind its own writes](a-replay-waited-behind-its-own-writes.md) | fixed |
+| promise | [Early timestamps stayed away for minutes after a burst of lost ranks](early-timestamps-stayed-away.md) | fixed |
+| promise | [Every change of members emptied the busy sequences](every-epoch-emptied-the-sequences.md) | fixed |
+| promise | [A follower passed its predecessor on its second hot row](follower-named-its-predecessors-too-early.md) | fixed |
 | promise | [Behind HAProxy, vanished clients kept their locks, and a demotion ended transactions](haproxy-breaks-two-promises.md) | fixed |
 | promise | [A holder that was answered at a Flush heard late of its lost lock](holder-answered-at-a-flush-heard-late.md) | fixed |
 | promise | [The holder of a lost advisory lock heard of it late](holder-of-an-advisory-lock-hears-late.md) | fixed |
 | promise | [On slow disks, one node's join ended every lease](join-on-slow-disks-ends-every-lease.md) | fixed |
 | promise | [A large commit on a slow link passed for silent stores](large-commit-passes-for-a-silent-store.md) | fixed |
+| promise | [Lazy transfers crawled after a restart or a few duplicates](lazy-transfers-crawled-by-habit.md) | fixed |
 | promise | [A storm of logins cut off the superuser's](login-storm-cuts-off-the-superuser.md) | left |
 | promise | [A long `--checkpoint-seconds` stopped commits](long-checkpoint-lag-stops-commits.md) | fixed |
 | promise | [A node was demoted for its own exports](node-is-demoted-for-its-own-exports.md) | fixed |
 | promise | [A second id in one transfer of a hundred took the rate to a twentieth](rare-second-id-ended-all-ranks.md) | fixed |
+| promise | [A read, a conflict or a WITH ended the sharing of a hot row](reads-and-conflicts-ended-sharing.md) | fixed |
 | promise | [A client whose machine had rebooted kept its locks](rebooted-client-keeps-its-locks.md) | fixed |
 | promise | [A replay read all that a log kept for a backup](replay-read-what-was-kept-for-a-backup.md) | fixed |
 | promise | [A recovery waited for ever for a page that all stores had lost](replay-waits-for-a-lost-page.md) | fixed |
@@ -1068,6 +1090,7 @@ Of 1082: 1052 fixed, 9 refused, 8 left, 13 no bug.
 | wrong | [A percentile of a volatile row lost its collation](volatile-row-loses-its-collation.md) | fixed |
 | wrong | [A volatile set in a select list was made once for all rows, or for rows that a join dropped](volatile-set-is-made-once.md) | fixed |
 | wrong | [A volatile subquery that reads no outer row was dropped, or ran twice](volatile-subquery-was-dropped.md) | fixed |
+| wrong | [A BEFORE trigger's WHEN found the generated columns of NEW null](when-saw-no-generated-values.md) | fixed |
 | wrong | [An xml value lost its declaration when it was stored](xml-loses-its-declaration.md) | fixed |
 | stop | [ANALYZE at the first site ended a standby's readers](analyze-ends-a-standbys-readers.md) | fixed |
 | stop | [A COMMIT scanned the table for each mended orphan](commit-scanned-for-each-mended-orphan.md) | fixed |
