@@ -41,14 +41,22 @@ fn a_missing_store_and_two_empty_disks_are_given_up_apart() {
     assert_eq!(rows(&mut cluster.connect(0), "SELECT n FROM t"), ["1"]);
 }
 
+/// Both fall silent at once. A killed process can linger on a busy disk, and if the second served meanwhile, the first's
+/// copies would be made anew, and giving them up would lose nothing.
+fn give_up_two_stores(cluster: &Cluster) {
+    let stores = ["store4", "store5"];
+    stores.into_iter().for_each(|store| cluster.pause(store));
+    stores.into_iter().for_each(|store| cluster.kill(store));
+    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "4,5"]));
+    cluster.up();
+}
+
 #[test]
 fn a_series_ends_when_stores_that_do_not_vote_may_have_taken_commits_along() {
     let cluster = start("--stores 6 --nodes 1 --threads 1");
     let archive = cluster.scratch().join("archive");
     stop(followed(&cluster, &archive));
-    ["store4", "store5"].into_iter().for_each(|store| cluster.kill(store));
-    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "4,5"]));
-    cluster.up();
+    give_up_two_stores(&cluster);
     stop(followed(&cluster, &archive));
     assert_eq!(files(&archive).len(), 2);
 }
@@ -73,8 +81,6 @@ fn many_epochs_are_no_loss_before_one_or_after() {
         files(&archive).len()
     };
     assert_eq!(series_after_many_epochs(), 1);
-    ["store4", "store5"].into_iter().for_each(|store| cluster.kill(store));
-    succeed(&mut cluster.tidepool(&["accept-loss", "--commits-may-be-lost", "--without", "4,5"]));
-    cluster.up();
+    give_up_two_stores(&cluster);
     assert_eq!(series_after_many_epochs(), 2);
 }
