@@ -58,7 +58,10 @@ At `3f920aef`, `simulator --seed 16 --stack full --turns` failed for liveness in
 4. 0.35 s later a new leader commits the map that seats them. It names processes of before the cut, which might have served in those seats. So both take their doubts back (`reopen_trial`), and wait.
 5. The trial's operator sees them wait, and puts the first disks back. Those now really are old, since the stores have served from the others. So both wait again.
 
-**Each wait is what the stores' README prescribes,** and the trial wrongly takes a store that waits for one that has never served. It was left as it is, so it can fail that way again. Only the first wait was needless, since no earlier process had seen that map.
+**Each wait is what the stores' README prescribes,** and the trial wrongly took a store that waits for one that has never served. Only the first wait was needless, since no earlier process had seen that map. **That wait is still there.**
+
+It came again at `9d171715`, with `--seed 16 --stack full --spills`: the map was proposed at 17.541 s, the power failed at 17.609 s, both stores served, and a new leader was elected at 17.901 s. The first disks went back at 21.609 s.
+So the trial's operator now does what the status advises, and accepts the bad disks, if both stores have served from them. The checkers still demand every commit. In all other runs it puts the first disks back, as before.
 
 | A way to avoid it | Why it was not built |
 |---|---|

@@ -84,6 +84,10 @@ impl StoreProcess {
         Some(self.running.as_ref()?.replicas.each_ref().map(Replica::status))
     }
 
+    pub(super) fn has_caught_up(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.has_caught_up)
+    }
+
     pub(super) fn is_sound(&self) -> bool {
         let is_sound = |lane: &LaneStatus| {
             matches!(lane.condition, Condition::Serving | Condition::Removed)
@@ -164,6 +168,17 @@ impl World {
         }
         if loses_power {
             self.stores[store].disks.iter().for_each(|disk| disk.state().lose_power());
+        }
+    }
+
+    /// What `accept-loss` tells the replicas. The control plane has forgotten nothing, so no numbers leap.
+    pub(super) fn accept_bad_disks(&mut self) {
+        note!(self, "an operator accepts the bad disks");
+        for store in 0..self.stores.len() {
+            if let Some((running, now)) = self.running(store) {
+                running.replicas.iter_mut().for_each(|replica| replica.accept_loss(now, &[]));
+                self.carry_out_for_store(store);
+            }
         }
     }
 

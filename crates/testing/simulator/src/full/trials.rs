@@ -191,7 +191,13 @@ impl Director {
         // If they wait, an operator finds the disks again. If they don't, the checkers see whether they were right.
         self.world.with(|world| {
             let waits = |[logs, _]: [LaneStatus; 2]| logs.condition != Condition::Serving;
-            if world.stores[wiped].statuses().is_some_and(waits) {
+            if !world.stores[wiped].statuses().is_some_and(waits) {
+                return;
+            }
+            // They shared no slice until a later map. The first disks are old by now, and the checkers excuse no loss.
+            if [wiped, damaged].into_iter().all(|store| world.stores[store].has_caught_up()) {
+                world.accept_bad_disks();
+            } else {
                 for ((store, disk), files) in [wiped, damaged].into_iter().zip(&disks).zip(intact) {
                     world.crash_store(store, false);
                     disk.state().files = files;
