@@ -14,3 +14,5 @@ Both depend on threads that a slow network and stolen time keep awake, which fou
 **A fourth.** Those runs showed that a replay waits for the stores' page threads. Does it end sooner without the writes that they were busy with? The same twelve machines' worth, for about five minutes.
 
 **A fifth.** It did not, and the stores sent three times the lost pages' bytes. Is that the hedging of reads, and does a smaller window or more patience end it? Twelve machines again, for four minutes.
+
+**The last.** With all of this round's changes, what are the table and the three goals for 24 machines, beside the build before them on the same machines? The target's cluster again, for about twenty minutes.
