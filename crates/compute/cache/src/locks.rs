@@ -522,6 +522,7 @@ impl LockTable {
                 is_hastened: true,
                 ..Holder::of(transaction, Ticket::NONE, intent.mode)
             });
+            row.promote_waiter(transaction);
         }
     }
 

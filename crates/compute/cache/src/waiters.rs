@@ -162,6 +162,16 @@ impl RowLocks {
         self.has_had_queue = true;
     }
 
+    /// For a transaction that has become a holder while it waits, as by its delegate's intent. Those before it now wait for it.
+    pub fn promote_waiter(&mut self, transaction: TransactionId) {
+        let own = self.waiters.entries_of(transaction).find(|(_, it)| !it.is_upgrade);
+        if let Some(rank) = own.map(|(rank, _)| rank) {
+            mark!(waiter_becomes_a_holder);
+            let waiter = self.waiters.remove(rank);
+            self.enqueue(Waiter { is_upgrade: true, ..waiter });
+        }
+    }
+
     /// Puts back one that had come to the front.
     pub fn enqueue_first(&mut self, waiter: Waiter) {
         let first = self.waiters.first(0, |it| !it.is_upgrade);
