@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1105: 1075 fixed, 9 refused, 8 left, 13 no bug.
+Of 1107: 1076 fixed, 9 refused, 8 left, 14 no bug.
 
 ## SQL
 
@@ -143,6 +143,7 @@ Of 1105: 1075 fixed, 9 refused, 8 left, 13 no bug.
 | loss | [A node that outlasted its stores opened a site that had been replaced](surviving-node-reopened-a-site.md) | fixed |
 | loss | [A restore gave a drill's data for production's](two-clusters-in-one-archive.md) | fixed |
 | loss | [Two overlapping runs of a restore applied increments twice](two-restores-add-twice.md) | fixed |
+| loss | [Two tests took a harmless `accept-loss` for a loss](two-stores-of-a-test-died-apart.md) | no bug |
 | wrong | [A copy dropped the row locks of a large prepared transaction](copy-dropped-spilled-locks.md) | fixed |
 | wrong | [A restored or promoted cluster gave the ids of lost transactions again](heir-gave-lost-ids-again.md) | fixed |
 | wrong | [Ids repeated and times went back across a change of sites](ids-and-times-across-a-change-of-sites.md) | fixed |
@@ -542,6 +543,7 @@ Of 1105: 1075 fixed, 9 refused, 8 left, 13 no bug.
 | promise | [A deferrable UNIQUE key gave two errors that PostgreSQL does not](deferrable-key-gives-needless-errors.md) | fixed |
 | promise | [Another node's death failed a waiter whose row had been replaced just before its wait](eviction-failed-a-waiter-for-a-fresh-row.md) | fixed |
 | promise | [Under lazy increments, a deadlock of advisory locks got 40001](lazy-renames-an-advisory-deadlock.md) | fixed |
+| promise | [A large UPDATE deadlocked with a transaction that only waited for it](leader-queued-behind-its-own-waiter.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
 | promise | [A pipelined transfer between two busy rows waited through seven queues](pipelined-transfer-queues-anew.md) | fixed |
 | promise | [A spilled transaction kept a deferrable key after ROLLBACK TO](spilled-transaction-keeps-a-deferrable-key.md) | fixed |
