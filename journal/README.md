@@ -17,6 +17,7 @@ crates' READMEs say what is true now. [bugs/](bugs/README.md) has a file for eac
 - [What the fixes of locks, the feed and the binder cost](cost-of-the-second-fixes.md)
 - [What all the fixes after `69d893fa` cost](cost-of-all-the-fixes.md)
 - [What 0.6 costs](cost-of-0.6.md)
+- [What the proof against frozen machines costs](cost-of-the-proof.md)
 - [Settling a query's meaning before rewriting it](meaning-before-rewriting.md)
 
 ## The commit path

@@ -32,3 +32,21 @@ Machines differ. On this one, 120,000 a second with 10 million accounts fell 0.8
 | Rows that overtake the leaves split ahead of them | Three times in 113 s. Batches twice as long were no better (the commit "Log late ticks and overtaken tails, and try longer batches"). |
 
 **Beyond the caches** nothing was changed, since the profile is flat. With ordered ids, 14 million old transfers and cold files, caches of 4 MiB did 50,000 a second against 112,100 cached. That is 45%, without an idempotency key.
+
+## Large blocks, and the backup
+
+**The goal of 20 ms at 150,000 a second is still missed.** On a plain build at 110,000, with 15 million accounts and a backup, the p99 was 35 ms. We logged each gap of over 12 ms between a shard's ticks, and matched those with samples of the whole machine.
+There were 71 in 42 s, and **63 of their 103 samples were the kernel's clearing of new memory.** None pointed at checkpoints or splits. With 3 million accounts, no backup and memory that had been used before, the p99 at 105,000 was 20.
+
+| Tried | Result |
+|---|---|
+| **Also touching where the next large block would go** | Kept. In one run, eight shards without it had 80 samples of clearing, and eight with it 12. Its gain in the p99 was not timed. |
+| Also giving no memory back while busy | 7 samples. Not kept. |
+| **The backup keeps its freed memory for a minute** | Kept. It cleared memory for 9.5 s in 87, on any core. At 25,000 a second its faults fell from 636 to 109 in 12 s. |
+| Using and freeing 16 MiB, so that the kernel has them at hand ("Try keeping the machine's free memory ready for use") | The p99 went from 25 ms to 39. We had guessed that the kernel hands out first what it got back last. |
+| Rounds of 0.4 or 1.2 ms; one append in flight; the logs' threads off the shards' cores | A p99 of 18 to 21 ms, against 20 |
+
+**Five minutes,** once, with the packaged `362699af`: 150,076 a second, a p50 of 17 ms and **a p99 of 3.9 s**. The audit passed. The cores waited 121 s for the host's, and the cluster fell 5 s behind in the first minute.
+The last minute's seconds mostly had 15 to 50 ms. So this run shows no gain. A transfer took the nodes 131 µs, where it took 119 in 0.6.
+
+**What stands in the way.** The shards run 78% of the time and the relay 96%, so any pause is made up for slowly. The logs' threads wait for a core longer than they run. The backup decodes on several threads at once, which we suspect, and did not measure.
