@@ -63,6 +63,8 @@ These are the last four seconds' medians with 60 clients at 10 ms, one run each.
 
 - **A run that gave up its course counted as a reader.** It then kept the chain that had turned it away: 41 a second. A lock now says whether its transaction is known to read the row.
 - **Without the slow start, no row was known to be crowded.** Only chains had told that. So DDL of over a tenth of a second left every transfer to take the hot row by itself, for 4 s.
+- **A tester found four more in half an hour:** a [wait for a made-up id's row](bugs/made-up-id-waited-for-a-strangers-row.md), [records of dry runs](bugs/dry-run-was-audited-and-counted.md),
+  [one timeout for several statements](bugs/long-timeout-covered-several-statements.md), and an older [draw ahead of a table's lock](bugs/id-was-drawn-ahead-of-its-tables-lock.md).
 - **Steps ahead gave the feed a wrong place and old row,** which a review found.
 
 ## What is left

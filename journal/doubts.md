@@ -79,3 +79,11 @@ Each was read in the code, or seen once. None has a script.
 - A discarded batch that was read ahead may drop idle ticks (`was_spool_idle`). The feed still takes 2,048 epochs for a loss.
 - A portal that was bound before NOSUPERUSER still ran `set_config`.
 - `tidepool up` during a rollout asked for another port for a node that was running.
+- `lazy/reads.txt` hung once in its last part, on a very busy machine and after lazy turns had got their ranks. Some 700 replays did not show it. A failing script now names its line.
+- An earlier build's `--spills` seed 150 gave a 53100 that nothing justified, with one store full.
+- A later draw that was made ahead may be older than a table lock which was taken and given up before its statement came, with no wait.
+- A table that moves between publications with different column lists, while an increment is prepared, may stop a consumer that names both.
+- The wait at a crowded row that a policy hides may depend on the tenant's own bound, such as `n > 50`.
+- A copy's empty store may call the original on stale advice, after it has enlisted.
+- One extra chain of 67 logged in that PostgreSQL refuses, as in 0.6: its revocation came from a namesake authority with another key.
+- Dry runs use up the numbers of unnamed portals. AFTER triggers see virtual columns, and run under a role that an earlier trigger has set.
