@@ -79,7 +79,6 @@ Each was read in the code, or seen once. None has a script.
 - A discarded batch that was read ahead may drop idle ticks (`was_spool_idle`). The feed still takes 2,048 epochs for a loss.
 - A portal that was bound before NOSUPERUSER still ran `set_config`.
 - `tidepool up` during a rollout asked for another port for a node that was running.
-- `lazy/reads.txt` hung once in its last part, on a very busy machine and after lazy turns had got their ranks. Some 700 replays did not show it. A failing script now names its line.
 - An earlier build's `--spills` seed 150 gave a 53100 that nothing justified, with one store full.
 - A later draw that was made ahead may be older than a table lock which was taken and given up before its statement came, with no wait.
 - A table that moves between publications with different column lists, while an increment is prepared, may stop a consumer that names both.
