@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1107: 1076 fixed, 9 refused, 8 left, 14 no bug.
+Of 1108: 1076 fixed, 9 refused, 8 left, 15 no bug.
 
 ## SQL
 
@@ -546,6 +546,7 @@ Of 1107: 1076 fixed, 9 refused, 8 left, 14 no bug.
 | promise | [A large UPDATE deadlocked with a transaction that only waited for it](leader-queued-behind-its-own-waiter.md) | fixed |
 | promise | [`lock_timeout` ended a commit that waited for no lock](lock-timeout-counted-a-full-log.md) | fixed |
 | promise | [A pipelined transfer between two busy rows waited through seven queues](pipelined-transfer-queues-anew.md) | fixed |
+| promise | [A script of lazy increments hung now and then](script-of-lazy-draws-raced-an-install.md) | no bug |
 | promise | [A spilled transaction kept a deferrable key after ROLLBACK TO](spilled-transaction-keeps-a-deferrable-key.md) | fixed |
 | promise | [The loser of a race got 40001 at a later statement](wait-outlives-its-statement.md) | fixed |
 
