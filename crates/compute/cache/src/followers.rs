@@ -39,3 +39,23 @@ impl NeedForChain {
         want.is_ranked && self.weight > LEAST_NEED
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidepool_base::Increment;
+    use tidepool_protocol::LockMode;
+
+    use super::*;
+
+    #[test]
+    fn those_that_are_sent_to_the_chain_wear_its_need_down_within_one_round() {
+        let (mut need, now) = (NeedForChain::default(), Round::default());
+        let want = |premise| Want::new(LockMode::NoKeyUpdate, premise);
+        let reader = want(Premise::successor(Some(Increment::default().into()), false));
+        let sharer = Want { is_ranked: true, ..want(Premise::escrow(Increment::default())) };
+        let follower = Want { could_rank: true, ..reader.clone() };
+        assert!((0..4).all(|_| !need.turns_away(&reader, now)));
+        let is_sent = |_: &u32| need.turns_away(&sharer, now) && !need.turns_away(&follower, now);
+        assert_eq!((0..1000).take_while(is_sent).count(), 64);
+    }
+}

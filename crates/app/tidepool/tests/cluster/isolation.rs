@@ -42,6 +42,16 @@ fn lazy_increments_wait_as_the_manual_says_and_change_no_other_script() {
 }
 
 #[test]
+fn the_increments_of_a_with_find_their_rows_at_one_moment_under_any_setting() {
+    let cluster = start("--nodes 3");
+    let script = repository("crates/sql/pgwire/tests/scenarios/racing/increments-in-a-with.txt");
+    for setting in ["lazy", "deferred"] {
+        let parameters = [("user", "tidepool"), ("tidepool.increments", setting)];
+        play_all(&[script.to_str().unwrap()], &parameters, PASSWORD, |it| cluster.port(it % 3));
+    }
+}
+
+#[test]
 fn the_scripts_of_payments_come_out_as_on_postgres() {
     let cluster = start("--nodes 3");
     play_all(&["payments"], &[("user", "tidepool")], PASSWORD, |client| cluster.port(client % 3));

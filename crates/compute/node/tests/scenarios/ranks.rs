@@ -2,7 +2,8 @@
 
 use tidepool_base::{Change, Edit, Increment, TransactionId};
 use tidepool_protocol::{
-    Draw, EngineError, LockMode, Premise, Reply, Request, SequenceCall, Values, WaitPolicy, Write,
+    Draw, EngineError, LockMode, Premise, Proviso, Reply, Request, SequenceCall, Values,
+    WaitPolicy, Write,
 };
 
 use crate::cluster::{Cluster, commit, key, lock, put};
@@ -155,7 +156,7 @@ fn a_row_that_many_read_sends_sharers_to_its_chain_and_soon_forgets_however_few_
     // A row that no one holds forgets.
     let keeper = cluster.begin(1);
     assert!(cluster.ask(keeper, lock(ACCOUNT, LockMode::KeyShare, WaitPolicy::Wait)).is_ok());
-    for _ in 0..8 {
+    for _ in 0..4 {
         let reader = cluster.begin(2);
         assert!(cluster.ask(reader, follow()).is_ok());
         cluster.end(reader);
@@ -163,6 +164,10 @@ fn a_row_that_many_read_sends_sharers_to_its_chain_and_soon_forgets_however_few_
     let is_sent_to_chain = |cluster: &mut Cluster| {
         let payment = share(cluster, 3);
         let is_sent = cluster.answer(payment) == Ok(Reply::Unranked);
+        let Request::Acquire(needs) = follow() else { unreachable!() };
+        let follow =
+            Request::AcquireWith(needs, Proviso { could_rank: true, ..Proviso::default() });
+        assert!(!is_sent || cluster.ask(payment, follow).is_ok());
         cluster.end(payment);
         is_sent
     };
