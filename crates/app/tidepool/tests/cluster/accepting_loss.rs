@@ -19,10 +19,14 @@ fn a_missing_store_and_two_empty_disks_are_given_up_apart() {
     rows(&mut cluster.connect(0), "CREATE TABLE t AS SELECT 1 AS n");
     // A restart gives store 5 every write of its slices.
     cluster.kill("node0");
+    let stores = Vec::from_iter((0..6).map(|number| format!("store{number}")));
+    // A killed process can linger on a busy disk, and the others would move its copies meanwhile.
+    stores[..5].iter().for_each(|store| cluster.pause(store));
     cluster.kill("store5");
     cluster.restart("store5");
+    eventually("store5 listens", || cluster.process("store5").get("/metrics").is_ok());
+    stores[..5].iter().for_each(|store| cluster.resume(store));
     cluster.wait_until_ready("store5");
-    let stores = Vec::from_iter((0..6).map(|number| format!("store{number}")));
     stores.iter().for_each(|store| cluster.pause(store));
     cluster.kill_all();
     stores[3..5].iter().for_each(|store| cluster.wipe(store));
