@@ -7,7 +7,7 @@ or a broken constraint; a crash or hang (**stop**); another broken **promise**. 
 *left* if it is among [the known issues](../../docs/known-issues.md). The scripts that the files name are those of outside reviews of
 `01ec486`, `0f2cabe1` and `69d893fa`, or of the tests that followed them.
 
-Of 1108: 1076 fixed, 9 refused, 8 left, 15 no bug.
+Of 1109: 1076 fixed, 9 refused, 8 left, 16 no bug.
 
 ## SQL
 
@@ -1205,6 +1205,7 @@ Of 1108: 1076 fixed, 9 refused, 8 left, 15 no bug.
 | stop | [With one name server dead, no link could be made](slow-lookup.md) | fixed |
 | stop | [A cold start beside a dead store stalled, if the wiped store was the quicker one](stand-in-loses-a-race-with-a-wiped-peer.md) | fixed |
 | stop | [A restarted store said that it was ready before it was a voter again](store-is-ready-before-it-votes.md) | fixed |
+| stop | [A test restarted a store more slowly than the others heal](test-outlasted-the-healing-delay.md) | no bug |
 | stop | [An address in `--stores` where no store ran hid the store of that position](unused-address-hides-a-store.md) | fixed |
 | stop | [A member that could not commit kept out a node that could](useless-member.md) | fixed |
 | stop | [Stores were made voters just as they had to heal a lost zone](voters-are-added-while-a-zone-is-silent.md) | fixed |
